@@ -1,5 +1,5 @@
 /*
- * The catch-up and founding rules of docs/job-records.md, for one job record.
+ * The catch-up and bootstrap rules of docs/job-records.md, for one job record.
  *
  * Safety: the record is reported once a ready majority holds it, and every catch-up that starts
  * later gets it. Those nodes then hold it whenever they are ready, so no read misses it.
@@ -20,7 +20,7 @@
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
  *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node is live,
- *                 but it can miss any survey, as it does while it loads its store.
+ *                 but it can miss any replica query, as it does while it loads its store.
  *   RESTORED_NODE_CRASHES  That node also crashes, and returns within the restart timeout.
  *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
  *   OUTRANKED_DISKS  A node restarts with an earlier, marked store, and the others know a later
@@ -50,7 +50,7 @@ byte job_holders = RESTORED_NODES;
 byte boot_record_holders = INITIAL_NODES & ~RESTORED_NODES;
 byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
 byte outranked_nodes;
-byte set_aside_nodes; /* They keep a damaged store beside the current one. */
+byte corrupt_store_nodes; /* They keep a damaged store beside the current one. */
 
 byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
 byte absent_nodes;
@@ -68,7 +68,7 @@ typedef CatchUp {
   byte owner; /* A set of one node; empty if no catch-up is in progress. */
   bool offers_boot_record;
   bool waits_for_silent_nodes;
-  byte pending_sources; /* They have answered only the first survey, under their current boot ID. */
+  byte pending_sources; /* They have answered only the first replica query, under their current boot ID. */
   byte source_count;
   byte marked_count;
   byte ready_count;
@@ -101,8 +101,8 @@ inline end_catch_up(catch_up) {
   catch_up.must_get_job = false
 }
 
-/* The first survey is one step: late replies leave the least time to notice a new boot ID. */
-inline run_first_survey(catch_up) {
+/* The first replica query is one step: late replies leave the least time to notice a new boot ID. */
+inline run_first_replica_query(catch_up) {
 #ifdef OUTRANKED_DISKS
 #ifdef OMIT_BOOT_RECORD_COMPARISON /* The owner's new boot record hides that it was outranked. */
   REMOVE(outranked_nodes, BIT(node));
@@ -123,7 +123,7 @@ inline run_first_survey(catch_up) {
 #ifdef OMIT_BOOT_RECORDS
   catch_up.offers_boot_record = true
 #else
-#ifdef OMIT_MARKED_FOUNDERS
+#ifdef OMIT_BOOTSTRAP_HISTORY_FLAG
   ADD(boot_record_holders, marked_nodes & BIT(node));
 #endif
   catch_up.offers_boot_record = !IS_EMPTY(BIT(node));
@@ -151,7 +151,7 @@ inline wait_for_silent_nodes(catch_up, caller) {
 #endif
 }
 
-inline answer_second_survey(catch_up, source) {
+inline answer_second_replica_query(catch_up, source) {
 #ifndef OMIT_WAIT_OF_SOURCES
   wait_for_silent_nodes(catch_up, BIT(source));
 #endif
@@ -186,26 +186,26 @@ inline answer_second_survey(catch_up, source) {
 #define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= HALF)
 #endif
 
-#ifdef OMIT_FOUNDING_MAJORITY
-#define FOUNDER_COUNT 1
+#ifdef OMIT_BOOTSTRAP_MAJORITY
+#define BOOTSTRAP_COUNT 1
 #else
-#define FOUNDER_COUNT MAJORITY
+#define BOOTSTRAP_COUNT MAJORITY
 #endif
 
-#ifdef OMIT_SET_ASIDE_IN_FOUNDING
-#define MAY_FOUND(catch_up) true
+#ifdef OMIT_CORRUPT_STORE_IN_BOOTSTRAP
+#define MAY_BOOTSTRAP(catch_up) true
 #else
-#define MAY_FOUND(catch_up) !(set_aside_nodes & catch_up.owner)
+#define MAY_BOOTSTRAP(catch_up) !(corrupt_store_nodes & catch_up.owner)
 #endif
 
-#ifdef OMIT_SET_ASIDE_IN_ALL_NODES
+#ifdef OMIT_CORRUPT_STORE_IN_ALL_NODES
 #define HAS_LOST_ALL_STORES(catch_up) false
 #else
 #define HAS_LOST_ALL_STORES(catch_up) \
-  ((set_aside_nodes & ~job_holders & catch_up.owner) && MARKED_COUNT(catch_up) == 0)
+  ((corrupt_store_nodes & ~job_holders & catch_up.owner) && MARKED_COUNT(catch_up) == 0)
 #endif
 
-/* Any node can be the surveyor. An unaware one awaits every node in a survey with boot records. */
+/* Any node can be the querier. An unaware one awaits every node in a replica query with boot records. */
 #ifdef OMIT_INITIAL_DEADLINE
 #define HAS_INITIAL_DEADLINE(catch_up) false
 #else
@@ -233,14 +233,14 @@ inline finish_catch_up(catch_up) {
      ADD(marked_nodes, catch_up.owner);
      ADD(ready_nodes, catch_up.owner)
   :: else ->
-     if /* Founding. */
-     :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= FOUNDER_COUNT &&
-        IS_EMPTY(catch_up.owner) && MAY_FOUND(catch_up) ->
+     if /* Bootstrap. */
+     :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
+        IS_EMPTY(catch_up.owner) && MAY_BOOTSTRAP(catch_up) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,
              ADD(boot_record_holders, catch_up.owner));
 #endif
-#ifndef OMIT_FOUNDING
+#ifndef OMIT_BOOTSTRAP
         ADD(marked_nodes, catch_up.owner)
 #endif
      :: else
@@ -250,16 +250,16 @@ inline finish_catch_up(catch_up) {
 }
 
 inline run_atomic_catch_up() {
-  run_first_survey(ATOMIC);
+  run_first_replica_query(ATOMIC);
   for (peer : 0 .. REPLICA_COUNT - 1) {
-    WHEN(HAS(ATOMIC.pending_sources, peer), answer_second_survey(ATOMIC, peer))
+    WHEN(HAS(ATOMIC.pending_sources, peer), answer_second_replica_query(ATOMIC, peer))
   }
   finish_catch_up(ATOMIC)
 }
 
 inline renew_boot_id() {
   REMOVE(ready_nodes, BIT(node));
-#ifndef OMIT_FIRST_SURVEY
+#ifndef OMIT_FIRST_REPLICA_QUERY
   REMOVE(INTERLEAVED.pending_sources, BIT(node))
 #endif
 }
@@ -287,7 +287,7 @@ inline set_store_aside() {
   restart_node();
   lose_job();
   erase_store();
-  ADD(set_aside_nodes, BIT(node));
+  ADD(corrupt_store_nodes, BIT(node));
   ADD(damaged_nodes, BIT(node))
 }
 
@@ -308,13 +308,13 @@ inline drop_corrupt_record() {
 #define FAULTY_NODES (damaged_nodes | absent_nodes | (is_offered -> ALL_NODES & ~joined_nodes : 0))
 #define MAY_FAIL (SIZE(FAULTY_NODES | BIT(node)) <= MAX_FAULTY_COUNT)
 
-/* Once a majority has founded the cluster, the other nodes count as lost disks. */
+/* Once a majority has bootstrapped the cluster, the other nodes count as lost disks. */
 #define UNDAMAGED_NODES \
   (~damaged_nodes & (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
 #define MUST_RECOVER \
   (node_set == ALL_NODES || (!RESTORED_NODES && SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY))
 
-/* The faults end, and the nodes outside node_set never return. Founding takes the most rounds. */
+/* The faults end, and the nodes outside node_set never return. Bootstrap takes the most rounds. */
 inline check_recovery() {
   waits = true;
   for (round : 1 .. 5) {
@@ -343,10 +343,10 @@ active proctype Cluster() {
          select_sources();
          if
          :: d_step { HAS(node_set, node) -> run_atomic_catch_up() }
-         :: d_step { HAS(node_set, node) && !INTERLEAVED.owner -> run_first_survey(INTERLEAVED) }
+         :: d_step { HAS(node_set, node) && !INTERLEAVED.owner -> run_first_replica_query(INTERLEAVED) }
          :: else
          fi
-      :: d_step { HAS(INTERLEAVED.pending_sources, node) -> answer_second_survey(INTERLEAVED, node) }
+      :: d_step { HAS(INTERLEAVED.pending_sources, node) -> answer_second_replica_query(INTERLEAVED, node) }
       :: d_step { INTERLEAVED.owner == BIT(node) -> finish_catch_up(INTERLEAVED) }
       :: d_step { INTERLEAVED.owner == BIT(node) -> end_catch_up(INTERLEAVED) } /* A timeout. */
       :: d_step { HAS(ready_nodes, node) -> ADD(job_holders, BIT(node)); is_offered = true }
@@ -366,7 +366,7 @@ active proctype Cluster() {
 #endif
 #ifdef WIPES
       :: d_step {
-           MAY_FAIL -> restart_node(); lose_job(); erase_store(); REMOVE(set_aside_nodes, BIT(node))
+           MAY_FAIL -> restart_node(); lose_job(); erase_store(); REMOVE(corrupt_store_nodes, BIT(node))
          }
 #endif
 #ifdef SALVAGES

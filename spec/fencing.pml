@@ -33,9 +33,9 @@ byte restart_count;
 /* One catch-up at a time. */
 byte owner; /* A set of one process. */
 byte offered_boot_record;
-byte pending_sources; /* They have answered only the first survey, under their current boot ID. */
+byte pending_sources; /* They have answered only the first replica query, under their current boot ID. */
 
-/* The replies to a survey, an offer or a read. */
+/* The replies to a replica query, an offer or a read. */
 typedef Tally {
   byte nodes;
   byte sender_boot_record; /* In the reply of node 0. */
@@ -43,7 +43,7 @@ typedef Tally {
   bool has_job
 }
 Tally tallies[2];
-#define SURVEY tallies[0]
+#define REPLICA_QUERY tallies[0]
 #define OPERATION tallies[1]
 
 /* The client writes the record until that is reported, and then reads it. */
@@ -79,7 +79,7 @@ inline end_catch_up() {
   owner = 0;
   offered_boot_record = 0;
   pending_sources = 0;
-  reset_tally(SURVEY)
+  reset_tally(REPLICA_QUERY)
 }
 
 inline end_operation() {
@@ -130,7 +130,7 @@ inline write_boot_record() {
   fi
 }
 
-inline answer_first_survey() {
+inline answer_first_replica_query() {
   operand = offered_boot_record;
   store_boot_record();
   WHEN(IS_DUPLICATE, REMOVE(pending_sources, DUPLICATES));
@@ -139,11 +139,11 @@ inline answer_first_survey() {
 
 /* Nodes 1 and 2 stay marked, so the other two quorums imply that of the marked stores. */
 inline finish_catch_up() {
-  WHEN(SURVEY.has_job, ADD(job_holders, owner));
-  operand = SURVEY.highest_boot_record;
+  WHEN(REPLICA_QUERY.has_job, ADD(job_holders, owner));
+  operand = REPLICA_QUERY.highest_boot_record;
   store_boot_record();
-  count_reply(SURVEY);
-  WHEN(SIZE(SURVEY.nodes) >= HALF, ADD(marked_processes, owner); ADD(ready_processes, owner));
+  count_reply(REPLICA_QUERY);
+  WHEN(SIZE(REPLICA_QUERY.nodes) >= HALF, ADD(marked_processes, owner); ADD(ready_processes, owner));
   end_catch_up()
 }
 
@@ -173,11 +173,11 @@ active proctype Cluster() {
            owner = BIT(process);
            offered_boot_record = (IS_DUPLICATE -> boot_records[process] : 0)
          }
-      :: d_step { IS_SOURCE && !SURVEY.highest_boot_record -> answer_first_survey() }
+      :: d_step { IS_SOURCE && !REPLICA_QUERY.highest_boot_record -> answer_first_replica_query() }
       :: d_step {
            HAS(pending_sources, process) ->
            REMOVE(pending_sources, BIT(process));
-           count_reply(SURVEY)
+           count_reply(REPLICA_QUERY)
          }
       :: d_step { owner == BIT(process) -> finish_catch_up() }
       :: d_step { HAS(ready_processes, process) && !(OPERATION.nodes & NODE_BIT) -> answer_client() }

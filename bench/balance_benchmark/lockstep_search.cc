@@ -65,7 +65,7 @@ RoundRecord LockstepSearch::run_round() {
   wire::RoundSummary summary;
   for (Slot slot = 0; slot < width; ++slot) {
     merge_summary(summary, members_[slot].table->get_report());
-    deliver_parcels(slot, record.members[slot]);
+    deliver_routed_runs(slot, record.members[slot]);
   }
   const std::string serialized_summary = summary.SerializeAsString();
   record.summary_size = serialized_summary.size();
@@ -97,8 +97,8 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
     measure_time(record.task_time, [&] { result = execute_task(*plan.input, plan.tasks[index]); });
     for (MigrationTask& task : result.deferred_tasks) plan.tasks.emplace_back(std::move(task));
     measure_time(record.balancing_time, [&] { table.add_result(result); });
-    for (auto& [destination, parcels] : result.parcels) {
-      member.parcels.emplace_back(destination, std::move(parcels));
+    for (auto& [destination, routed_runs] : result.routed_runs) {
+      member.routed_runs.emplace_back(destination, std::move(routed_runs));
     }
   }
   const wire::RoundSummary& report = table.get_report();
@@ -109,14 +109,14 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   measure_time(record.balancing_time, [&] { table.complete_report(busy_time, {}, member.speed); });
 }
 
-void LockstepSearch::deliver_parcels(Slot source, MemberRound& record) {
+void LockstepSearch::deliver_routed_runs(Slot source, MemberRound& record) {
   const ExchangeGrid& grid = members_[source].table->get_partition_plan().grid;
-  for (const auto& [destination, parcels] : std::exchange(members_[source].parcels, {})) {
+  for (const auto& [destination, routed_runs] : std::exchange(members_[source].routed_runs, {})) {
     std::size_t hop_count = 0;
     for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination))
       ++hop_count;
-    for (std::string_view rest = parcels; !rest.empty();) {
-      const auto trailer = take_trailer<ParcelTrailer>(rest);
+    for (std::string_view rest = routed_runs; !rest.empty();) {
+      const auto trailer = take_trailer<RoutedRunTrailer>(rest);
       std::string_view run = take_suffix(rest, trailer.size);
       (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) +=
           hop_count * (run.size() + sizeof(trailer));

@@ -47,12 +47,12 @@ class LockstepSearch {
     std::unique_ptr<MemberTable> table;  // Null beyond the width.
     SpeedEstimate speed;
     double slowdown = 1;
-    std::vector<std::pair<Slot, std::string>> parcels;
+    std::vector<std::pair<Slot, std::string>> routed_runs;
   };
 
   void visit_slots(std::size_t width, const std::function<void(Slot)>& visit) const;
   void run_tasks(Member& member, MemberRound& record);
-  void deliver_parcels(Slot source, MemberRound& record);
+  void deliver_routed_runs(Slot source, MemberRound& record);
   void adjust_width();
 
   std::size_t thread_count_;

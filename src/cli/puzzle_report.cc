@@ -76,14 +76,14 @@ std::string format_histogram(std::string_view title, std::span<const std::uint64
   for (std::size_t row = 0; row < row_totals.size(); ++row) {
     const std::size_t first = row * depths_per_row;
     const std::size_t last = std::min(first + depths_per_row, counts.size()) - 1;
-    const bool is_marked = marked_depth && *marked_depth / depths_per_row == row;
+    const bool has_complete_history = marked_depth && *marked_depth / depths_per_row == row;
     const auto bar_width = static_cast<std::size_t>(
         (__uint128_t{row_totals[row]} * kBarWidth + max_total - 1) / max_total);
     text += fmt::format("  {:>{}}  {:>{}}  {}{}\n",
                         first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last),
                         2 * fmt::to_string(counts.size()).size() + 1, format_count(row_totals[row]),
                         format_count(max_total).size(), std::string(bar_width, '#'),
-                        is_marked ? " <- first goal" : "");
+                        has_complete_history ? " <- first goal" : "");
   }
   return text;
 }

@@ -92,7 +92,7 @@ class RecordStore {
   // Sets the files aside, and replaces the store by one with their intact records.
   virtual void salvage_files() = 0;
   // Returns true while files that were set aside exist, also those of an earlier process.
-  virtual bool has_set_aside_files() = 0;
+  virtual bool has_corrupt_files() = 0;
 };
 
 }  // namespace neroli

@@ -37,7 +37,7 @@ class DeferredRecordStore final : public RecordStore {
   void scrub_files() override { get_store().scrub_files(); }
   void reopen_files() override { get_store().reopen_files(); }
   void salvage_files() override { get_store().salvage_files(); }
-  bool has_set_aside_files() override { return get_store().has_set_aside_files(); }
+  bool has_corrupt_files() override { return get_store().has_corrupt_files(); }
 
  private:
   RecordStore& get_store() {

@@ -63,7 +63,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       random_generator_(create_random_generator()),
       clock_(create_asio_clock(io_context)),
       compute_executor_(io_context,
-                        count_workers(options_.memory_limit_bytes, options_.thread_count),
+                        count_task_threads(options_.memory_limit_bytes, options_.thread_count),
                         ThreadPriority::kLow, "neroli-compute"),
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {

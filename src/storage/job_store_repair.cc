@@ -24,7 +24,7 @@
 namespace neroli {
 namespace {
 
-constexpr std::string_view kSetAsideSuffix = ".corrupt";
+constexpr std::string_view kCorruptSuffix = ".corrupt";
 
 std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
   return path.string() + ".salvaged";
@@ -60,10 +60,10 @@ std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& u
   return job_count;
 }
 
-std::filesystem::path choose_set_aside_path(const std::filesystem::path& path, bool has_log) {
+std::filesystem::path choose_corrupt_path(const std::filesystem::path& path, bool has_log) {
   for (int number = 1;; ++number) {
     const std::filesystem::path candidate = fmt::format(
-        "{}{}{}", path.string(), number == 1 ? "" : fmt::format(".{}", number), kSetAsideSuffix);
+        "{}{}{}", path.string(), number == 1 ? "" : fmt::format(".{}", number), kCorruptSuffix);
     if (!has_file(candidate) && !(has_log && has_file(sqlite::get_log_path(candidate)))) {
       return candidate;
     }
@@ -143,9 +143,9 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
   finish_job_store_salvage(path);
 }
 
-void set_aside_link_log(const std::filesystem::path& link_path) {
+void rename_corrupt_link_log(const std::filesystem::path& link_path) {
   rename_file_durably(sqlite::get_log_path(link_path),
-                      sqlite::get_log_path(choose_set_aside_path(link_path, /*has_log=*/true)));
+                      sqlite::get_log_path(choose_corrupt_path(link_path, /*has_log=*/true)));
 }
 
 void finish_job_store_salvage(const std::filesystem::path& path) {
@@ -155,23 +155,23 @@ void finish_job_store_salvage(const std::filesystem::path& path) {
     remove_existing_file(log_path);
   }
   const bool has_log = has_file(log_path);
-  const std::filesystem::path set_aside_path = choose_set_aside_path(path, has_log);
-  if (has_log) rename_file_durably(log_path, sqlite::get_log_path(set_aside_path));
+  const std::filesystem::path corrupt_path = choose_corrupt_path(path, has_log);
+  if (has_log) rename_file_durably(log_path, sqlite::get_log_path(corrupt_path));
   if (has_file(path)) {
-    rename_file_durably(path, set_aside_path);
+    rename_file_durably(path, corrupt_path);
   } else {
     // The empty file records that a store was lost.
-    write_file_durably(set_aside_path, "", 0644);
+    write_file_durably(corrupt_path, "", 0644);
   }
-  spdlog::warn("the damaged job store is kept as {}", set_aside_path.string());
+  spdlog::warn("the damaged job store is kept as {}", corrupt_path.string());
   remove_store_metadata(path);
   rename_file_durably(get_salvaged_path(path), path);
 }
 
-bool has_set_aside_job_store(const std::filesystem::path& path) {
+bool has_corrupt_job_store(const std::filesystem::path& path) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   return std::ranges::any_of(list_directory_names(directory), [&](const std::string& name) {
-    return name.starts_with(path.filename().string()) && name.ends_with(kSetAsideSuffix);
+    return name.starts_with(path.filename().string()) && name.ends_with(kCorruptSuffix);
   });
 }
 

@@ -20,7 +20,7 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
 
 // Renames the log beside the symbolic link `link_path`, which SQLite ignores, to `*.corrupt-wal`.
 // The store may be open.
-void set_aside_link_log(const std::filesystem::path& link_path);
+void rename_corrupt_link_log(const std::filesystem::path& link_path);
 
 // Writes those of `unlinked_files` that were deleted back to their paths, and truncates them as it
 // goes, so it needs almost no free disk. Returns false if a file was moved or replaced, if none was
@@ -31,6 +31,6 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
 void finish_job_store_salvage(const std::filesystem::path& path);
 
 // Returns true if a store that was set aside is in the directory of `path`.
-bool has_set_aside_job_store(const std::filesystem::path& path);
+bool has_corrupt_job_store(const std::filesystem::path& path);
 
 }  // namespace neroli

@@ -250,7 +250,7 @@ class SqliteRecordStore final : public RecordStore {
     open_database();
   }
 
-  bool has_set_aside_files() override { return has_set_aside_job_store(path_); }
+  bool has_corrupt_files() override { return has_corrupt_job_store(path_); }
 
  private:
   void report_first_record() {
@@ -361,7 +361,7 @@ class SqliteRecordStore final : public RecordStore {
                      path_.string());
         write_replica_state("");
       }
-      for (const std::filesystem::path& link_path : link_paths) set_aside_link_log(link_path);
+      for (const std::filesystem::path& link_path : link_paths) rename_corrupt_link_log(link_path);
       if (has_moved) try_record_location();
     } catch (const std::runtime_error&) {
       connection_.reset();

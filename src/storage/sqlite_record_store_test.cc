@@ -271,9 +271,9 @@ TEST_F(SqliteRecordStoreTest, KeepsTheReplicaStateAndErasuresUntilItIsSalvaged) 
   EXPECT_EQ(store->read_record({1}), std::nullopt);
   EXPECT_NE(store->read_record({2}), std::nullopt);
 
-  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_FALSE(store->has_corrupt_files());
   store->salvage_files();
-  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(store->has_corrupt_files());
   EXPECT_EQ(store->read_replica_state(), "");
   EXPECT_EQ(store->read_record({2}), std::nullopt);
   EXPECT_TRUE(std::filesystem::exists(path_.string() + ".corrupt"));
@@ -386,7 +386,7 @@ TEST_F(SqliteRecordStoreTest, KeepsItsRecordsAfterDamageToAnyByteOfTheHeaderOrSc
   }
 }
 
-TEST_F(SqliteRecordStoreTest, IsSetAsideIfAnIndexDisagreesWithItsTable) {
+TEST_F(SqliteRecordStoreTest, IsRenamedIfAnIndexDisagreesWithItsTable) {
   StoredRecord row = create_row(1, RecordState::kComplete);
   row.id.fill('i');
   row.puzzle_hash = 0x6868686868686868;
@@ -487,7 +487,7 @@ TEST_F(SqliteRecordStoreTest, SalvagesEveryRecordAfterDamageToTheTypeOfAnyTreePa
     std::ofstream(path_, std::ios::binary) << bytes;
     flip_bit(path_, offset);
     const auto store = open_sqlite_record_store(path_);
-    EXPECT_TRUE(store->has_set_aside_files()) << "offset=" << offset;
+    EXPECT_TRUE(store->has_corrupt_files()) << "offset=" << offset;
     EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(records)) << "offset=" << offset;
     EXPECT_EQ(store->read_replica_state(), "");
     ++damaged_page_count;
@@ -538,7 +538,7 @@ TEST_F(SqliteRecordStoreTest, DetectsAtItsStartThatEitherFileIsDeletedOrEmpty) {
       std::filesystem::resize_file(get_path(suffix), 0);
       if (is_deleted) std::filesystem::remove(get_path(suffix));
       store = open_sqlite_record_store(path_);
-      EXPECT_TRUE(store->has_set_aside_files());
+      EXPECT_TRUE(store->has_corrupt_files());
       EXPECT_EQ(store->read_replica_state(), "");
       EXPECT_EQ(list_rows(*store).size(), *suffix == 0 ? 1 : 0);
     }
@@ -554,7 +554,7 @@ TEST_F(SqliteRecordStoreTest, SalvagesFilesThatAreDeletedWhileOpen) {
     if (deleted_path.empty()) remove_all_files();
     std::filesystem::remove(deleted_path);
     store->reopen_files();
-    EXPECT_TRUE(store->has_set_aside_files());
+    EXPECT_TRUE(store->has_corrupt_files());
     EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 40)))
         << deleted_path;
   }
@@ -587,7 +587,7 @@ TEST_F(SqliteRecordStoreTest, ReleasesAReplacedDatabaseIfItsSalvageFillsTheDisk)
   const SqliteCallHook hook;
   SqliteCallHook::before_write = [](off64_t offset) { return offset > 100'000 ? ENOSPC : 0; };
   store->reopen_files();
-  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(store->has_corrupt_files());
   EXPECT_EQ(store->read_replica_state(), "");
   EXPECT_THAT(list_rows(*store), IsEmpty());
 }
@@ -627,7 +627,7 @@ TEST_F(SqliteRecordStoreTest, SalvageRetriesAndThenSkipsUnreadablePartsOfDeleted
     };
     for (int attempt = 0; attempt < 3; ++attempt) EXPECT_THROW(store->reopen_files(), StorageError);
     store->reopen_files();
-    EXPECT_TRUE(store->has_set_aside_files());
+    EXPECT_TRUE(store->has_corrupt_files());
     EXPECT_EQ(store->read_replica_state(), "");
     const int expected_count = failed_offset == kFstatOffset ? 0 : 40;
     EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, expected_count)));
@@ -647,7 +647,7 @@ TEST_F(SqliteRecordStoreTest, KeepsTheRecordsOfDeletedFilesAfterEachTransientRea
   }
 }
 
-TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {
+TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasRenamed) {
   std::vector<std::string> damaged_files;
   for (int number = 0; number < 3; ++number) {
     open_sqlite_record_store(path_)->write_records({create_record(number)});
@@ -694,7 +694,7 @@ TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
       }
       store.reset();
       store = open_sqlite_record_store(path_);
-      ASSERT_FALSE(store->has_set_aside_files());
+      ASSERT_FALSE(store->has_corrupt_files());
       EXPECT_EQ(store->read_replica_state(), "marked");
       EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(records));
     }
@@ -718,7 +718,7 @@ TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
     const auto store = open_sqlite_record_store(path_);
     EXPECT_EQ(store->read_replica_state(), "");
     EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
-    EXPECT_FALSE(store->has_set_aside_files());
+    EXPECT_FALSE(store->has_corrupt_files());
     store->write_replica_state("marked again");
   }
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked again");
@@ -801,7 +801,7 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState
     restrict_permissions();
     store = open_sqlite_record_store(path_);
     EXPECT_EQ(store->read_replica_state(), "");
-    EXPECT_FALSE(store->has_set_aside_files());
+    EXPECT_FALSE(store->has_corrupt_files());
   }
 }
 
@@ -995,7 +995,7 @@ TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {
   store->reopen_files();
   EXPECT_NO_THROW(store->verify_files());
   EXPECT_EQ(store->read_replica_state(), "");
-  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_FALSE(store->has_corrupt_files());
 }
 
 TEST_F(SqliteRecordStoreTest, MigratesAndSalvagesTheTargetOfASymbolicLink) {
@@ -1011,7 +1011,7 @@ TEST_F(SqliteRecordStoreTest, MigratesAndSalvagesTheTargetOfASymbolicLink) {
   EXPECT_EQ(store->read_replica_state(), "marked");
 
   store->salvage_files();
-  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(store->has_corrupt_files());
   EXPECT_TRUE(std::filesystem::equivalent(path_, target_path));
   EXPECT_EQ(list_rows(*store).size(), 5);
 }
@@ -1070,7 +1070,7 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingIfTheLogIsLinkedWithItsDatabase) {
   }
   store = open_sqlite_record_store(path_);
   EXPECT_EQ(list_rows(*store).size(), 50);
-  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_FALSE(store->has_corrupt_files());
 }
 
 TEST_F(SqliteRecordStoreTest, SalvagesTheLogBesideThePreviousTargetOfASymbolicLink) {
@@ -1132,7 +1132,7 @@ TEST_F(SqliteRecordStoreTest, CopyOfALinkedStoreIgnoresItsOpenSource) {
   const auto store = open_sqlite_record_store(get_path(".copy"));
   EXPECT_EQ(list_rows(*store).size(), 51);
   EXPECT_EQ(store->read_replica_state(), "");
-  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_FALSE(store->has_corrupt_files());
   source_store->verify_files();
 }
 
@@ -1163,7 +1163,7 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingForAnObsoleteLogBesideASymbolicLink
   std::filesystem::create_symlink(get_path(".moved"), path_);
   open_sqlite_record_store(path_)->write_replica_state("marked");
   store = open_sqlite_record_store(path_);
-  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_FALSE(store->has_corrupt_files());
   EXPECT_EQ(list_rows(*store).size(), 50);
   EXPECT_EQ(store->read_replica_state(), "marked");
 }
@@ -1210,7 +1210,7 @@ TEST_F(SqliteRecordStoreTest, RecordsALostStoreIfThePreviousTargetIsUnreadable) 
   ASSERT_NE(store, nullptr);
   EXPECT_EQ(list_rows(*store).size(), 0);
   EXPECT_EQ(store->read_replica_state(), "");
-  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(store->has_corrupt_files());
 }
 
 TEST_F(SqliteRecordStoreTest, SalvagesThePreviousTargetIfTheLinkLeadsToAnOlderCopy) {

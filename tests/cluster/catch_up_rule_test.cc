@@ -36,7 +36,7 @@ TEST(CatchUpRuleTest, UsesMarkedStoresOnlyAfterTryingTheAbsentNodes) {
                            .source_count = 2,
                            .marked_source_count = 2,
                            .has_offered_boot_record = true,
-                           .is_marked = true};
+                           .has_complete_history = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.has_tried_absent_nodes = true;
   EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromMarkedStores);
@@ -55,7 +55,7 @@ TEST(CatchUpRuleTest, FoundsOnlyWithAnEmptyMajorityThatHasTriedTheAbsentNodes) {
   CatchUpEvidence evidence{.node_count = 5, .source_count = 2, .is_empty = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.has_tried_absent_nodes = true;
-  EXPECT_EQ(choose_catch_up_action(evidence), kWriteFounderMark);
+  EXPECT_EQ(choose_catch_up_action(evidence), kWriteBootstrapHistoryFlag);
   evidence.source_count = 1;
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.source_count = 2;
@@ -67,19 +67,19 @@ TEST(CatchUpRuleTest, WritesTheFirstBootRecordOnlyWithAMarkedMajority) {
   CatchUpEvidence evidence{.node_count = 4,
                            .source_count = 3,
                            .marked_source_count = 1,
-                           .is_marked = true,
+                           .has_complete_history = true,
                            .is_empty = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.marked_source_count = 2;
-  EXPECT_EQ(choose_catch_up_action(evidence), kWriteFounderBootRecord);
+  EXPECT_EQ(choose_catch_up_action(evidence), kWriteBootstrapBootRecord);
 }
 
-TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeverFounds) {
+TEST(CatchUpRuleTest, NodeThatHasRenamedACorruptStoreNeverFounds) {
   CatchUpEvidence evidence{.node_count = 3,
                            .source_count = 1,
                            .has_tried_absent_nodes = true,
                            .is_empty = true,
-                           .has_set_aside_store = true};
+                           .has_corrupt_store = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.source_count = 2;
   EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
@@ -87,11 +87,11 @@ TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeverFounds) {
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
 }
 
-TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeedsAJobOrAMarkedStore) {
+TEST(CatchUpRuleTest, NodeThatHasRenamedACorruptStoreNeedsAJobOrAMarkedStore) {
   CatchUpEvidence evidence{.node_count = 3,
                            .source_count = 2,
                            .has_offered_boot_record = true,
-                           .has_set_aside_store = true};
+                           .has_corrupt_store = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
   evidence.marked_source_count = 1;
   EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
@@ -102,13 +102,13 @@ TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeedsAJobOrAMarkedStore) {
 
 TEST(BootRecordTest, NewStoreOutranksEveryLaterBootOfTheOldStoreWhateverTheClock) {
   const std::chrono::system_clock::time_point now{std::chrono::years(57)};
-  const BootRecord known = create_boot_record({}, /*is_marked=*/false, now, UINT64_MAX);
-  const BootRecord next_boot =
-      create_boot_record(known, /*is_marked=*/true, now + std::chrono::years(1), UINT64_MAX);
+  const BootRecord known = create_boot_record({}, /*has_complete_history=*/false, now, UINT64_MAX);
+  const BootRecord next_boot = create_boot_record(known, /*has_complete_history=*/true,
+                                                  now + std::chrono::years(1), UINT64_MAX);
   const BootRecord new_store =
-      create_boot_record(known, /*is_marked=*/false, now - std::chrono::years(60), 0);
+      create_boot_record(known, /*has_complete_history=*/false, now - std::chrono::years(60), 0);
   EXPECT_GT(next_boot, known);
-  EXPECT_GT(create_boot_record(next_boot, /*is_marked=*/true, now, 0), next_boot);
+  EXPECT_GT(create_boot_record(next_boot, /*has_complete_history=*/true, now, 0), next_boot);
   EXPECT_GT(new_store, next_boot);
 }
 

@@ -65,7 +65,7 @@ class CatchUpTest : public testing::Test {
       cluster_.simulator.start_node(node);
     }
     ASSERT_TRUE(wait_for_health(0, 15s) && wait_for_health(2, 15s));
-    // Discards the surveys that are queued for node 1.
+    // Discards the replica queries that are queued for node 1.
     for (const NodeId node : {0, 2}) cluster_.simulator.get_network().reset_connections(1, node);
   }
 
@@ -115,7 +115,7 @@ TEST_F(CatchUpTest, OfferToAnEmptyStoreDoesNotMarkIt) {
   cluster_.get_search(0).complete_search(id);
   cluster_.simulator.run_for(1s);
   ASSERT_EQ(cluster_.get_service(1).get_metrics().record_count, 1);
-  EXPECT_FALSE(read_state(1).is_marked);
+  EXPECT_FALSE(read_state(1).has_complete_history);
 }
 
 TEST_F(CatchUpTest, StoreThatDropsACorruptRecordStaysUnmarkedAcrossARestart) {
@@ -180,7 +180,7 @@ TEST_F(CatchUpTest, OldStoreLosesItsMarkInAnInterruptedRestart) {
   start_nodes({1});
   ASSERT_TRUE(cluster_.simulator.run_until(
       [&] { return read_state(1).boot_table.get_record(1) != old_record; }, 15s));
-  EXPECT_FALSE(read_state(1).is_marked);
+  EXPECT_FALSE(read_state(1).has_complete_history);
 }
 
 TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
@@ -196,11 +196,11 @@ TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
 }
 
 // Node 0 cannot sync a boot record, so only a relay merges its records.
-TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheSurveyCannotCount) {
+TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheReplicaQueryCannotCount) {
   const MemoryRecordStore old_store = cluster_.get_store(1);
   const std::string id = solve_without_node_2_and_stop();
   cluster_.get_store(1) = old_store;
-  // Without boot records, even a survey that only compares them needs a write of node 0.
+  // Without boot records, even a replica query that only compares them needs a write of node 0.
   ReplicaState state = read_state(0);
   for (const NodeId node : {0, 1, 2}) state.boot_table.set_record(node, {});
   apply_update(cluster_.get_store(0), {state, {}, {}});
@@ -220,13 +220,13 @@ TEST_F(CatchUpTest, SourcesSyncTheBootRecordBeforeANodeIsReady) {
 
   cluster_.wipe_node(1);
   ASSERT_TRUE(wait_for_health(1, 15s));
-  EXPECT_TRUE(read_state(1).is_marked);
+  EXPECT_TRUE(read_state(1).has_complete_history);
   for (const NodeId source : {0, 2}) {
     EXPECT_GT(read_state(source).boot_table.get_record(1).store_number, first_boot.store_number);
   }
 }
 
-TEST_F(CatchUpTest, SurveyDropsASourceThatRestartsBetweenItsRounds) {
+TEST_F(CatchUpTest, ReplicaQueryDropsASourceThatRestartsBetweenItsRounds) {
   const NodeId source = (cluster_.get_coordinator_id() + 1) % 3;
   const NodeId requester = (source + 1) % 3;
   const BootTable earlier_table = read_state(source).boot_table;
@@ -245,12 +245,12 @@ TEST_F(CatchUpTest, SurveyDropsASourceThatRestartsBetweenItsRounds) {
   cluster_.simulator.pause_node(requester);
   cluster_.simulator.run_for(50ms);
   ASSERT_NE(read_state(source).boot_table, earlier_table);
-  const auto dropped_count = get_probe_counts()["survey_source_dropped"];
+  const auto dropped_count = get_probe_counts()["replica_query_source_dropped"];
   cluster_.simulator.restart_node(source);
   cluster_.simulator.run_for(50ms);
   cluster_.simulator.resume_node(requester);
   ASSERT_TRUE(wait_for_health(requester, 15s));
-  EXPECT_GT(get_probe_counts()["survey_source_dropped"], dropped_count);
+  EXPECT_GT(get_probe_counts()["replica_query_source_dropped"], dropped_count);
 }
 
 TEST_F(CatchUpTest, NewClusterStartsWithASilentMinority) {
@@ -260,7 +260,7 @@ TEST_F(CatchUpTest, NewClusterStartsWithASilentMinority) {
   }
   start_nodes({0});
   cluster_.simulator.run_for(20s);
-  EXPECT_FALSE(read_state(0).is_marked);
+  EXPECT_FALSE(read_state(0).has_complete_history);
   start_nodes({1});
   cluster_.wait_until_healthy();
   const std::string id = cluster_.solve_job(0, "small").id;
@@ -275,7 +275,7 @@ TEST_F(CatchUpTest, EmptyStoresWaitForALiveNodeThatLoadsItsStore) {
   expect_wait_for_restored_store(id);
 }
 
-// Nodes 1 and 2 have founded a new cluster before the restore.
+// Nodes 1 and 2 have bootstrapped a new cluster before the restore.
 TEST_F(CatchUpTest, MarkedStoresWithoutJobsWaitForALiveNodeThatLoadsItsStore) {
   const MemoryRecordStore store_without_jobs = cluster_.get_store(1);
   const std::string id = solve_without_node_2_and_stop();
@@ -331,14 +331,14 @@ TEST_F(CatchUpTest, EmptyStoresWaitForALoadingNodeThatRestartsOrPauses) {
         const NodeId restored = (cluster.get_coordinator_id() + (is_coordinator ? 0 : 1)) % 3;
         const NodeId other = (restored + 1) % 3;
         for (const NodeId node : {other, (other + 1) % 3}) cluster.get_store(node) = {};
-        const auto is_founded = [&] { return cluster.get_service(other).is_healthy(); };
-        ASSERT_FALSE(cluster.wait_until(is_founded, 15s));
+        const auto is_bootstrapped = [&] { return cluster.get_service(other).is_healthy(); };
+        ASSERT_FALSE(cluster.wait_until(is_bootstrapped, 15s));
 
         is_paused ? cluster.simulator.pause_node(restored) : cluster.simulator.crash_node(restored);
         cluster.simulator.run_for(outage);
         is_paused ? cluster.simulator.resume_node(restored)
                   : cluster.simulator.start_node(restored);
-        EXPECT_FALSE(cluster.wait_until(is_founded, 15s));
+        EXPECT_FALSE(cluster.wait_until(is_bootstrapped, 15s));
         cluster.get_store(restored) = cluster_.get_store(0);
         cluster.wait_until_healthy();
         EXPECT_FALSE(get_error(cluster.get_job(other, id)));
@@ -403,7 +403,7 @@ TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {
   EXPECT_EQ(share->machine_ids, (std::vector<NodeId>{0, 1, 2}));
 }
 
-TEST_F(CatchUpTest, ClusterWithoutJobsIsNotFoundedAgain) {
+TEST_F(CatchUpTest, ClusterWithoutJobsIsNotBootstrappedAgain) {
   stop_all_nodes();
   cluster_.get_store(1) = {};
   start_nodes({1, 2});
@@ -436,7 +436,7 @@ TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {
   }
   cluster_.simulator.get_network().set_message_hook(nullptr);
   EXPECT_FALSE(wait_for_health(1, 30s));
-  EXPECT_FALSE(read_state(1).is_marked);
+  EXPECT_FALSE(read_state(1).has_complete_history);
 }
 
 TEST_F(CatchUpTest, SupersededProcessIsUnhealthyUntilItHasCaughtUpAgain) {

@@ -93,13 +93,13 @@ class MemoryRecordStore final : public RecordStore {
   }
 
   void reopen_files() override { is_overwritten_ = has_latent_damage_ = false; }
-  bool has_set_aside_files() override {
+  bool has_corrupt_files() override {
     if (is_unreadable_) throw StorageError("the simulated data directory cannot be listed");
-    return has_set_aside_files_;
+    return has_corrupt_files_;
   }
 
   void salvage_files() override {
-    has_set_aside_files_ = true;
+    has_corrupt_files_ = true;
     records_.clear();
     solved_ids_.clear();
     replica_state_ = "";
@@ -121,7 +121,7 @@ class MemoryRecordStore final : public RecordStore {
   bool is_corrupt_ = false;
   bool is_overwritten_ = false;
   bool has_latent_damage_ = false;
-  bool has_set_aside_files_ = false;
+  bool has_corrupt_files_ = false;
 };
 
 }  // namespace neroli

@@ -17,9 +17,9 @@ class StoreFaultTest : public testing::Test {
     return id;
   }
 
-  bool is_marked(NodeId node) {
+  bool has_complete_history(NodeId node) {
     MemoryRecordStore copy = cluster_.get_store(node);
-    return load_store(copy, 3).state.is_marked;
+    return load_store(copy, 3).state.has_complete_history;
   }
 
   TestCluster cluster_{3};
@@ -34,7 +34,7 @@ TEST_F(StoreFaultTest, RolledBackStoreIsUnmarkedUntilItHasCaughtUp) {
 
   EXPECT_EQ(get_error(cluster_.get_job(0, read_id)), ServiceErrorCode::kUnavailable);
   EXPECT_FALSE(cluster_.wait_until([&] { return cluster_.get_service(0).is_healthy(); }, 20s));
-  EXPECT_FALSE(is_marked(0));
+  EXPECT_FALSE(has_complete_history(0));
   cluster_.simulator.start_node(1);
   cluster_.wait_until_healthy();
   EXPECT_EQ(cluster_.get_stored_state(0, read_id), RecordState::kComplete);
@@ -247,13 +247,13 @@ TEST_F(StoreFaultTest, PauseDuringAWriteIsNotAHang) {
 TEST_F(StoreFaultTest, CorruptReplicaStateIsLoadedAsUnmarked) {
   solve_on_all_nodes();
   cluster_.simulator.crash_node(0);
-  ASSERT_TRUE(is_marked(0));
+  ASSERT_TRUE(has_complete_history(0));
   const std::string bytes = cluster_.get_store(0).read_replica_state().value();
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     std::string damaged_bytes = bytes;
     damaged_bytes[index] ^= 1;
     cluster_.get_store(0).write_replica_state(damaged_bytes);
-    EXPECT_FALSE(is_marked(0)) << "index=" << index;
+    EXPECT_FALSE(has_complete_history(0)) << "index=" << index;
   }
 }
 

@@ -1,6 +1,6 @@
 """An analysis must not fail for memory on a node that then completes the same analysis."""
 
-from rig import Cluster, read_workload, run_case
+from harness import Cluster, read_workload, run_case
 
 
 def check_promise(arguments):

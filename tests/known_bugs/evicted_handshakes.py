@@ -10,22 +10,22 @@ import socket
 import ssl
 import subprocess
 
-import rig
+import harness
 
 REQUEST_LIMIT = 112  # Seven eighths of 128 connections.
 HOST = "192.0.2.1"  # Of this network namespace. A loopback address would use no TLS.
-ADDRESS = (HOST, rig.BASE_PORT + 1)
+ADDRESS = (HOST, harness.BASE_PORT + 1)
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["128MiB"])
-    job = cluster.submit_job(0, rig.read_workload("sliding-step-40g"))
+    cluster = harness.Cluster(["128MiB"])
+    job = cluster.submit_job(0, harness.read_workload("sliding-step-40g"))
     cluster.kill_nodes([0])
     subprocess.run(["ip", "address", "add", f"{HOST}/32", "dev", "lo"], check=True)
     config = cluster.config_path.read_text()
     config = config.replace(f"127.0.0.1:{ADDRESS[1]}", f"{HOST}:{ADDRESS[1]}")
     cluster.config_path.write_text(config)
-    rig.run_neroli("cluster", "rotate", "certificate", "--dir", cluster.config_path.parent)
+    harness.run_neroli("cluster", "rotate", "certificate", "--dir", cluster.config_path.parent)
     cluster.start_nodes([0])
     context = ssl.create_default_context(cafile=cluster.config_path.with_name("http.crt"))
 
@@ -39,10 +39,12 @@ def check_promise(arguments):
             return connection.getresponse().status
         return 0
 
-    rig.require_condition(rig.wait_until(lambda: get_status("/healthz") == 200, 60), "not healthy")
+    harness.require_condition(
+        harness.wait_until(lambda: get_status("/healthz") == 200, 60), "not healthy"
+    )
     polls = [start_request(f"/v1/jobs/{job['id']}?wait=60") for _ in range(REQUEST_LIMIT)]
-    is_full = rig.wait_until(lambda: get_status("/v1/jobs") == 503, 10)
-    rig.require_condition(is_full, f"{len(polls)} long polls do not reach the limit")
+    is_full = harness.wait_until(lambda: get_status("/v1/jobs") == 503, 10)
+    harness.require_condition(is_full, f"{len(polls)} long polls do not reach the limit")
 
     # The pause makes all connections, each with its ClientHello, arrive at once.
     cluster.processes[0].send_signal(signal.SIGSTOP)
@@ -66,4 +68,4 @@ def check_promise(arguments):
     return reply_count < len(clients), f"{reply_count} of {len(clients)} clients got a reply"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

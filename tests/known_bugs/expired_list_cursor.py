@@ -7,13 +7,13 @@ import os
 import signal
 import subprocess
 
-import rig
+import harness
 
 LOT = "oooooooooBooAAoBoooooooooooooooooooo"
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB"])
+    cluster = harness.Cluster(["256MiB"])
     failing_entry = {"text": LOT, "max_positions": 1}
     for entries in ([{"text": LOT}] * 1000, [failing_entry]):
         cluster.submit_batch(0, entries, wait=50)
@@ -25,7 +25,7 @@ def check_promise(arguments):
         bufsize=0,
     )
     # The first page exceeds the pipe's capacity, so the client blocks before its second request.
-    rig.require_condition(client.stdout.read(1), "the client printed no job")
+    harness.require_condition(client.stdout.read(1), "the client printed no job")
     cluster.submit_batch(0, [failing_entry])
     if not arguments.control:
         cluster.kill_nodes([0], signal.SIGTERM)
@@ -35,4 +35,4 @@ def check_promise(arguments):
     return client.returncode != 0, f"jobs exits with {client.returncode}: {errors}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

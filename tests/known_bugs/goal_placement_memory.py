@@ -7,7 +7,7 @@ import json
 import random
 import string
 
-import rig
+import harness
 
 MEMORY_MEBIBYTES = 64
 LABELS = list(string.ascii_letters + string.digits)[:56]
@@ -23,10 +23,10 @@ def check_promise(arguments):
     goal_count = 1000 if arguments.control else 11_000
     goals = [format_grid(generator.sample(LABELS, len(LABELS))) for _ in range(goal_count)]
     text = json.dumps({"metric": "step", "start": format_grid(LABELS), "goal": goals})
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
+    cluster = harness.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
     cluster.submit_job(0, text, wait=20)
     peak = cluster.get_peak_rss_mebibytes(0)
     return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.0f} of {MEMORY_MEBIBYTES} MiB"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -5,7 +5,7 @@ import resource
 import tempfile
 from pathlib import Path
 
-import rig
+import harness
 
 BOARD_SIDE = 11
 
@@ -21,7 +21,7 @@ def measure_hints(directory, labels):
     }
     puzzle_path, output_path = directory / "puzzle.json", directory / "hints.sqlite"
     puzzle_path.write_text(json.dumps(puzzle))
-    rig.run_neroli("hints", puzzle_path, "-o", output_path)
+    harness.run_neroli("hints", puzzle_path, "-o", output_path)
     return output_path.stat().st_size, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss << 10
 
 
@@ -32,4 +32,4 @@ def check_promise(_arguments):
     return peak_bytes - base_bytes > 2 * file_bytes, f"{peak_bytes=}, {base_bytes=}, {file_bytes=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

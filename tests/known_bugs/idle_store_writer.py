@@ -3,18 +3,18 @@
 --control opens the file read-only.
 """
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["64MiB"])
-    cluster.submit_job(0, rig.read_workload("small-parking"), wait=30)
+    cluster = harness.Cluster(["64MiB"])
+    cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
     with (cluster.get_data_directory(0) / "jobs.db").open("rb" if arguments.control else "r+b"):
         cluster.kill_nodes([0])
         cluster.start_nodes([0])
         process = cluster.processes[0]
-        rig.wait_until(lambda: process.poll() or cluster.are_healthy([0]), 60)
+        harness.wait_until(lambda: process.poll() or cluster.are_healthy([0]), 60)
     return bool(process.poll()), f"errors={cluster.search_logs('cannot open job store')}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -1,12 +1,12 @@
 """Ended jobs must not take a node beyond --memory. --control repeats the same 1,000 jobs."""
 
-import rig
+import harness
 
 MEMORY_MEBIBYTES = 64
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"])
+    cluster = harness.Cluster([f"{MEMORY_MEBIBYTES}MiB"])
     for job_count in range(1000, 400_001, 1000):
         keys = range(1000) if arguments.control else range(job_count - 1000, job_count)
         entries = [
@@ -23,4 +23,4 @@ def check_promise(arguments):
     return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.1f} of {MEMORY_MEBIBYTES} MiB, {job_count=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -5,22 +5,22 @@
 
 import signal
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["512MiB"] + ["512MiB" if arguments.control else "64MiB"] * 2)
-    puzzle_text = rig.read_workload("sliding-piece-150m")
+    cluster = harness.Cluster(["512MiB"] + ["512MiB" if arguments.control else "64MiB"] * 2)
+    puzzle_text = harness.read_workload("sliding-piece-150m")
     job_id = cluster.submit_job(0, puzzle_text, representation="matrices")["id"]
-    rig.require_condition(
-        rig.wait_until(lambda: cluster.get_position_count(0, job_id) >= 2e7, 60), "no progress"
+    harness.require_condition(
+        harness.wait_until(lambda: cluster.get_position_count(0, job_id) >= 2e7, 60), "no progress"
     )
     cluster.kill_nodes([0], signal.SIGTERM)
     cluster.start_nodes([0])
-    statistics = rig.wait_until(lambda: cluster.get_job(1, job_id).get("statistics"), 100)
-    rig.require_condition(statistics, "the job is not complete")
+    statistics = harness.wait_until(lambda: cluster.get_job(1, job_id).get("statistics"), 100)
+    harness.require_condition(statistics, "the job is not complete")
     recovery_count = statistics["recoveries"]
     return recovery_count > 0, f"{recovery_count=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -6,26 +6,26 @@
 import json
 import lzma
 
-import rig
+import harness
 
-BACKUP_PATH = rig.WORKLOAD_DIRECTORY.parent / "tests/fixtures/large-result-0.4.0.json.xz"
+BACKUP_PATH = harness.WORKLOAD_DIRECTORY.parent / "tests/fixtures/large-result-0.4.0.json.xz"
 
 
 def check_promise(arguments):
     memory_mebibytes = 384 if arguments.control else 128
     records = json.loads(lzma.decompress(BACKUP_PATH.read_bytes()))["records"]
-    cluster = rig.Cluster(["2GiB"])
+    cluster = harness.Cluster(["2GiB"])
     status, _ = cluster.send_request(0, "POST", "/v1/records", {"records": records})
-    rig.require_condition(status == 200, f"the import got {status=}")
+    harness.require_condition(status == 200, f"the import got {status=}")
     cluster.kill_nodes([0])
     cluster.memory_sizes = [f"{memory_mebibytes}MiB"]
     cluster.start_nodes([0])
     cluster.require_all_healthy()
     for path in ("/v1/jobs", "/v1/records"):
         status, _ = cluster.send_request(0, "GET", path)
-        rig.require_condition(status == 200, f"{path} got {status=}")
+        harness.require_condition(status == 200, f"{path} got {status=}")
     peak = cluster.get_peak_rss_mebibytes(0)
     return peak > memory_mebibytes, f"peak RSS {peak:.0f} of {memory_mebibytes} MiB"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

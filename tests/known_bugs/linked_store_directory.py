@@ -5,11 +5,11 @@
 
 import signal
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["64MiB"] * 3)
+    cluster = harness.Cluster(["64MiB"] * 3)
     cluster.kill_nodes([0], signal.SIGTERM)
     target_directory = cluster.directory / "target"
     target_directory.mkdir()
@@ -18,12 +18,12 @@ def check_promise(arguments):
     cluster.start_nodes([0])
     cluster.require_all_healthy()
     target_directory.rename(cluster.directory / "removed")
-    errors = rig.wait_until(lambda: cluster.search_logs("was deleted or replaced"), 60)
-    rig.require_condition(errors, "node 0 has not detected the loss of its store")
+    errors = harness.wait_until(lambda: cluster.search_logs("was deleted or replaced"), 60)
+    harness.require_condition(errors, "node 0 has not detected the loss of its store")
     if arguments.control:
         target_directory.mkdir()
-    is_healthy = rig.wait_until(lambda: link_path.exists() and cluster.are_healthy([0]), 8)
+    is_healthy = harness.wait_until(lambda: link_path.exists() and cluster.are_healthy([0]), 8)
     return not is_healthy, f"{is_healthy=}, has_directory={target_directory.exists()}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -5,7 +5,7 @@
 
 import json
 
-import rig
+import harness
 
 ROW_COUNT = 15
 COLUMN_COUNT = 31
@@ -36,12 +36,14 @@ def create_ring_puzzle():
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB" if arguments.control else "64MiB"])
+    cluster = harness.Cluster(["256MiB" if arguments.control else "64MiB"])
     job_id = cluster.submit_job(0, json.dumps(create_ring_puzzle()))["id"]
     status, reply = cluster.send_request(0, "GET", f"/v1/jobs/{job_id}", wait=60)
     is_refused = status == 503 and reply["error"]["code"] == "insufficient_memory"
-    rig.require_condition(is_refused or reply.get("state") == "complete", f"no result: {status=}")
+    harness.require_condition(
+        is_refused or reply.get("state") == "complete", f"no result: {status=}"
+    )
     return is_refused, f"{status=}: {reply.get('error') or reply['result']['optimal_moves']}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -6,7 +6,7 @@ The 15-puzzle is one move from its goal. --control submits three large jobs.
 import json
 import time
 
-import rig
+import harness
 
 TIMEOUT_SECONDS = 10
 PUZZLE = {
@@ -17,13 +17,13 @@ PUZZLE = {
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["128MiB"])
+    cluster = harness.Cluster(["128MiB"])
     for _ in range(3 if arguments.control else 60):
-        cluster.submit_job(0, rig.read_workload("sliding-step-40g"))
+        cluster.submit_job(0, harness.read_workload("sliding-step-40g"))
     time.sleep(5)
     job = cluster.submit_job(0, json.dumps(PUZZLE), solution_only="true", wait=TIMEOUT_SECONDS)
     state = job["state"]
-    return state not in rig.ENDED_STATES, f"the small job is {state} after {TIMEOUT_SECONDS} s"
+    return state not in harness.ENDED_STATES, f"the small job is {state} after {TIMEOUT_SECONDS} s"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -8,12 +8,12 @@ import contextlib
 import signal
 import sqlite3
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["64MiB"] * 3)
-    cluster.submit_job(0, rig.read_workload("small-parking"), wait=30)
+    cluster = harness.Cluster(["64MiB"] * 3)
+    cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
     link_paths = [cluster.get_data_directory(node_id) / "jobs.db" for node_id in range(2)]
     logs = [path.with_name("jobs.db-wal").read_bytes() for path in link_paths]
     cluster.kill_nodes([0, 1, 2], signal.SIGTERM)
@@ -26,8 +26,8 @@ def check_promise(arguments):
         if not arguments.control:
             link_path.with_name("jobs.db-wal").write_bytes(logs[node_id])
     cluster.start_nodes([0, 1])
-    is_healthy = rig.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
+    is_healthy = harness.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
     return not is_healthy, f"nodes 0 and 1 have {is_healthy=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -5,27 +5,27 @@ A node of 2 GiB exports 50,000 unfinished jobs, and one of 64 MiB imports them. 
 
 import tomllib
 
-import rig
+import harness
 
 MEMORY_MEBIBYTES = 64
 
 
 def check_promise(arguments):
-    source = rig.Cluster(["2GiB"], base_port=rig.BASE_PORT + 100)
+    source = harness.Cluster(["2GiB"], base_port=harness.BASE_PORT + 100)
     entry = {
-        "puzzle": tomllib.loads(rig.read_workload("sliding-step-40g")),
+        "puzzle": tomllib.loads(harness.read_workload("sliding-step-40g")),
         "representation": "positions",
     }
     for _ in range(5 if arguments.control else 50):
         source.submit_batch(0, [entry] * 1000)
     backup_path = source.directory / "backup.json"
-    rig.run_neroli("export", backup_path, "--config", source.config_path)
+    harness.run_neroli("export", backup_path, "--config", source.config_path)
     source.kill_nodes([0])
 
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"])
-    rig.run_neroli("import", backup_path, "--config", cluster.config_path, check=False)
+    cluster = harness.Cluster([f"{MEMORY_MEBIBYTES}MiB"])
+    harness.run_neroli("import", backup_path, "--config", cluster.config_path, check=False)
     peak = cluster.get_peak_rss_mebibytes(0)
     return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.1f} of {MEMORY_MEBIBYTES} MiB"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

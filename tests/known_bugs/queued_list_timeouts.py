@@ -7,12 +7,12 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB"] * 3)
-    cluster.submit_job(0, rig.read_workload("small-parking"), wait=30)
+    cluster = harness.Cluster(["256MiB"] * 3)
+    cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
     for node_id in (1, 2):
         cluster.processes[node_id].send_signal(signal.SIGSTOP)
     list_count = 2 if arguments.control else 12
@@ -22,8 +22,8 @@ def check_promise(arguments):
             executor.map(lambda _: cluster.send_request(0, "GET", "/v1/jobs")[0], range(list_count))
         )
     elapsed_seconds = time.monotonic() - start_time
-    rig.require_condition(statuses == {503}, f"the lists got {statuses=}")
+    harness.require_condition(statuses == {503}, f"the lists got {statuses=}")
     return elapsed_seconds > 8, f"the last list got 503 after {elapsed_seconds:.1f} s"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

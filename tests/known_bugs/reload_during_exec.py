@@ -5,20 +5,20 @@
 
 import signal
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["96MiB"])
+    cluster = harness.Cluster(["96MiB"])
     cluster.kill_nodes([0], signal.SIGTERM)
     cluster.start_nodes([0])
     if arguments.control:
         cluster.require_all_healthy()
     process = cluster.processes[0]
     process.send_signal(signal.SIGHUP)
-    has_outcome = rig.wait_until(lambda: process.poll() or cluster.search_logs("SIGHUP"), 60)
-    rig.require_condition(has_outcome, "node 0 has neither exited nor reloaded")
+    has_outcome = harness.wait_until(lambda: process.poll() or cluster.search_logs("SIGHUP"), 60)
+    harness.require_condition(has_outcome, "node 0 has neither exited nor reloaded")
     return process.poll() == -signal.SIGHUP, f"exit_status={process.poll()}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -7,18 +7,18 @@ Before each fault, all nodes are healthy and --period seconds have passed since 
 import shutil
 import time
 
-import rig
+import harness
 
 STALL_TIMEOUT_SECONDS = 45
 
 
 def check_promise(arguments):
-    total_count = rig.read_expected_result(arguments.workload)["reachable_positions"]
-    cluster = rig.Cluster(["1GiB"] * 3)
-    job = cluster.submit_job(0, rig.read_workload(arguments.workload))
+    total_count = harness.read_expected_result(arguments.workload)["reachable_positions"]
+    cluster = harness.Cluster(["1GiB"] * 3)
+    job = cluster.submit_job(0, harness.read_workload(arguments.workload))
     fault_time = advance_time = time.monotonic()
     fault_count = max_position_count = 0
-    while job["state"] not in rig.ENDED_STATES:
+    while job["state"] not in harness.ENDED_STATES:
         time.sleep(0.1)
         job = cluster.get_job(fault_count % 3, job["id"]) or job
         position_count = job.get("progress", {}).get("positions_so_far", 0)
@@ -40,4 +40,4 @@ def check_promise(arguments):
     return False, f"the job is {job['state']} after {fault_count} faults"
 
 
-rig.run_case(check_promise, workload="sliding-step-2g", period=2.0)
+harness.run_case(check_promise, workload="sliding-step-2g", period=2.0)

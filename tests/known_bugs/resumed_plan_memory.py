@@ -7,7 +7,7 @@ import json
 import signal
 import time
 
-import rig
+import harness
 
 MEMORY_MEBIBYTES = 64
 
@@ -24,7 +24,7 @@ def create_entry(index):
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
+    cluster = harness.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
     cluster.submit_batch(0, [create_entry(index) for index in range(12)])
     time.sleep(25)
     if not arguments.control:
@@ -33,8 +33,8 @@ def check_promise(arguments):
     def get_peak_mebibytes():
         return max(map(cluster.get_peak_rss_mebibytes, (1, 2)))
 
-    is_violated = rig.wait_until(lambda: get_peak_mebibytes() > MEMORY_MEBIBYTES, 45)
+    is_violated = harness.wait_until(lambda: get_peak_mebibytes() > MEMORY_MEBIBYTES, 45)
     return bool(is_violated), f"the peak RSS is {get_peak_mebibytes():.1f} MiB"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

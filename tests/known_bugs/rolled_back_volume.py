@@ -8,12 +8,12 @@ back. With --case minority, only node 1 is, and node 2 was paused while the job 
 import signal
 import time
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB"] * 3)
-    text = rig.read_workload("small-tokens")
+    cluster = harness.Cluster(["256MiB"] * 3)
+    text = harness.read_workload("small-tokens")
     cluster.submit_job(0, text, wait=30)
     time.sleep(1)
     snapshot = cluster.read_store_files(1)
@@ -22,15 +22,15 @@ def check_promise(arguments):
     else:
         cluster.processes[2].send_signal(signal.SIGSTOP)
     job = cluster.submit_job(0, text, wait=30)
-    rig.require_condition(job["state"] == "complete", f"the job is not complete: {job}")
+    harness.require_condition(job["state"] == "complete", f"the job is not complete: {job}")
     cluster.kill_nodes(cluster.node_ids)
-    rig.restore_files(snapshot)
+    harness.restore_files(snapshot)
     cluster.start_nodes(cluster.node_ids if arguments.control else [1, 2])
-    rig.wait_until(lambda: cluster.are_healthy([1, 2]), 20)
+    harness.wait_until(lambda: cluster.are_healthy([1, 2]), 20)
     statuses = [
         cluster.send_request(node_id, "GET", f"/v1/jobs/{job['id']}")[0] for node_id in (1, 2)
     ]
     return 404 in statuses, f"the complete job gets {statuses=}"
 
 
-rig.run_case(check_promise, case="minority")
+harness.run_case(check_promise, case="minority")

@@ -1,12 +1,12 @@
 """`auto` must not choose matrices that are far slower than positions. --control gives it 2 GiB."""
 
-import rig
+import harness
 
 
 def count_positions(memory, representation):
     """Returns the number of positions that one node finds in 30 s."""
-    cluster = rig.Cluster([memory], thread_count=2)
-    text = rig.read_workload("sliding-piece-2g")
+    cluster = harness.Cluster([memory], thread_count=2)
+    text = harness.read_workload("sliding-piece-2g")
     job = cluster.submit_job(0, text, representation=representation, wait=30)
     cluster.kill_nodes([0])
     if job["state"] == "complete":
@@ -20,4 +20,4 @@ def check_promise(arguments):
     return 3 * auto_count < position_count, f"{auto_count=}, {position_count=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

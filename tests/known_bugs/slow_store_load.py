@@ -7,7 +7,7 @@ import os
 import signal
 import subprocess
 
-import rig
+import harness
 
 SLOW_READ_SOURCE = """
 #define _GNU_SOURCE
@@ -22,9 +22,9 @@ ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["128MiB"])
+    cluster = harness.Cluster(["128MiB"])
     for _ in range(400):
-        cluster.submit_job(0, rig.read_workload("small-parking"), wait=30)
+        cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
     cluster.kill_nodes([0], signal.SIGTERM)
     directory = cluster.config_path.parent
     cluster.get_data_directory(0).rename(directory / "node-0")
@@ -33,7 +33,9 @@ def check_promise(arguments):
         command = ["cc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
         subprocess.run(command, input=SLOW_READ_SOURCE, text=True, check=True)
         os.environ["LD_PRELOAD"] = str(library_path)
-    process = rig.run_neroli("cluster", "up", "--dir", directory, "--memory=128MiB", check=False)
+    process = harness.run_neroli(
+        "cluster", "up", "--dir", directory, "--memory=128MiB", check=False
+    )
     if process.returncode == 0:
         return False, "up has waited"
 
@@ -41,8 +43,8 @@ def check_promise(arguments):
         return (directory / "node-0.log").read_text().count("read a page")
 
     read_count = count_page_reads()
-    is_loading = rig.wait_until(lambda: count_page_reads() > read_count, 10)
+    is_loading = harness.wait_until(lambda: count_page_reads() > read_count, 10)
     return is_loading, f"up exits with {process.returncode} after {read_count=}, {is_loading=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -8,21 +8,23 @@ import signal
 import subprocess
 import time
 
-import rig
+import harness
 
 DURATION_SECONDS = 40
 CLIENT_COUNT = 4
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["64MiB"], thread_count=8)
+    cluster = harness.Cluster(["64MiB"], thread_count=8)
     cluster.kill_nodes([0], signal.SIGTERM)
     data_directory = cluster.get_data_directory(0)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", data_directory], check=True)
     cluster.start_nodes([0])
     cluster.require_all_healthy()
-    small_texts = [rig.read_workload(name) for name in ("small-wide-board", "small-over-128-bits")]
-    large_text = rig.read_workload("parking-slide-2g")
+    small_texts = [
+        harness.read_workload(name) for name in ("small-wide-board", "small-over-128-bits")
+    ]
+    large_text = harness.read_workload("parking-slide-2g")
 
     def solve_small_job(index):
         return cluster.submit_job(0, small_texts[index % 2], force="true", wait=10)
@@ -38,4 +40,4 @@ def check_promise(arguments):
     return False, "no small job has failed"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -8,11 +8,11 @@ import shutil
 import signal
 import subprocess
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["96MiB"] * 3)
+    cluster = harness.Cluster(["96MiB"] * 3)
     cluster.kill_nodes([0], signal.SIGTERM)
     data_directory = cluster.get_data_directory(0)
     subprocess.run(
@@ -22,8 +22,8 @@ def check_promise(arguments):
     cluster.require_all_healthy()
     # The checkpoint of these records extends the database at the next start.
     for _ in range(30):
-        cluster.submit_job(0, rig.read_workload("small-parking"), wait=30)
-    text = rig.read_workload("sliding-step-2g")
+        cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
+    text = harness.read_workload("sliding-step-2g")
     job_id = cluster.submit_job(1, text, representation="positions")["id"]
 
     def count_position_bytes():
@@ -31,18 +31,18 @@ def check_promise(arguments):
             return sum(path.stat().st_size for path in data_directory.glob("positions/[0-9a-f]*"))
         return 0
 
-    rig.wait_until(lambda: count_position_bytes() > 2 << 20, 90)
+    harness.wait_until(lambda: count_position_bytes() > 2 << 20, 90)
     cluster.kill_nodes([0])
     position_bytes = count_position_bytes()
-    rig.require_condition(position_bytes > 1 << 20, f"{position_bytes=} is below 1 MiB")
+    harness.require_condition(position_bytes > 1 << 20, f"{position_bytes=} is below 1 MiB")
     (data_directory / "filler").write_bytes(bytes(shutil.disk_usage(data_directory).free))
     if arguments.control:
-        rig.run_neroli("cancel", job_id, "--config", cluster.config_path)
+        harness.run_neroli("cancel", job_id, "--config", cluster.config_path)
     cluster.start_nodes([0])
     process = cluster.processes[0]
-    has_outcome = rig.wait_until(lambda: process.poll() or cluster.are_healthy([0]), 60)
-    rig.require_condition(has_outcome, "node 0 has neither exited nor become healthy")
+    has_outcome = harness.wait_until(lambda: process.poll() or cluster.are_healthy([0]), 60)
+    harness.require_condition(has_outcome, "node 0 has neither exited nor become healthy")
     return bool(process.poll()), f"{position_bytes=}, errors={cluster.search_logs('disk is full')}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -6,7 +6,7 @@
 import signal
 import subprocess
 
-import rig
+import harness
 
 HUNG_SPILL_SOURCE = """
 #define _GNU_SOURCE
@@ -32,7 +32,7 @@ ssize_t pwrite64(int, const void*, size_t, off_t) __attribute__((alias("pwrite")
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["64MiB"])
+    cluster = harness.Cluster(["64MiB"])
     library_path = cluster.directory / "hung_spill.so"
     command = ["cc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
     subprocess.run(command, input=HUNG_SPILL_SOURCE, text=True, check=True)
@@ -40,15 +40,15 @@ def check_promise(arguments):
     hang_setting = "0" if arguments.control else "1"
     cluster.start_nodes([0], LD_PRELOAD=str(library_path), SPILL_HANGS=hang_setting)
     cluster.require_all_healthy()
-    text = rig.read_workload("parking-slide-2g")
+    text = harness.read_workload("parking-slide-2g")
     job_id = cluster.submit_job(0, text, representation="positions")["id"]
-    has_spilled = rig.wait_until(lambda: cluster.search_logs("first spill"), 120)
-    rig.require_condition(has_spilled, "the node has not spilled")
+    has_spilled = harness.wait_until(lambda: cluster.search_logs("first spill"), 120)
+    harness.require_condition(has_spilled, "the node has not spilled")
     cluster.send_request(0, "POST", f"/v1/jobs/{job_id}/cancel")
     process = cluster.processes[0]
     process.send_signal(signal.SIGINT)
-    has_exited = rig.wait_until(lambda: process.poll() is not None, 15)
+    has_exited = harness.wait_until(lambda: process.poll() is not None, 15)
     return not has_exited, f"15 s after SIGINT, {has_exited=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -6,7 +6,7 @@
 import signal
 import time
 
-import rig
+import harness
 
 MEMORY_MEBIBYTES = 64
 # A lot with about 30 billion positions.
@@ -21,7 +21,7 @@ start = [
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
+    cluster = harness.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
     for index in range(3 if arguments.control else 90):
         cluster.submit_job(index % 3, PUZZLE)
     time.sleep(8)
@@ -30,8 +30,8 @@ def check_promise(arguments):
     def get_peak_mebibytes():
         return max(map(cluster.get_peak_rss_mebibytes, (0, 2)))
 
-    is_violated = rig.wait_until(lambda: get_peak_mebibytes() > MEMORY_MEBIBYTES, 45)
+    is_violated = harness.wait_until(lambda: get_peak_mebibytes() > MEMORY_MEBIBYTES, 45)
     return bool(is_violated), f"the peak RSS is {get_peak_mebibytes():.1f} MiB"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

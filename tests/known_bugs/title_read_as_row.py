@@ -7,16 +7,16 @@ import json
 import tempfile
 from pathlib import Path
 
-import rig
+import harness
 
 
 def check_promise(arguments):
     rows = [".bb.", ".bb.", "cc.d"]
     path = Path(tempfile.mkdtemp()) / "tray.txt"
     path.write_text("\n".join(["Easy" if arguments.control else "easy", *rows]))
-    process = rig.run_neroli("check", path, "--json", check=False)
+    process = harness.run_neroli("check", path, "--json", check=False)
     start = json.loads(process.stdout).get("start")
     return start not in (None, rows), f"the tray has {start=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

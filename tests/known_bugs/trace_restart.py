@@ -4,7 +4,7 @@ The goal lies just behind a door that a row of forced moves opens, beside an ind
 --control narrows the free rows behind the door.
 """
 
-import rig
+import harness
 
 
 def create_puzzle(corridor_length, free_width):
@@ -30,9 +30,9 @@ def create_puzzle(corridor_length, free_width):
 
 def check_promise(arguments):
     puzzle = create_puzzle(corridor_length=16, free_width=2 if arguments.control else 9)
-    job = rig.solve_puzzle(puzzle, "--solution-only", "--memory", "64MiB")
+    job = harness.solve_puzzle(puzzle, "--solution-only", "--memory", "64MiB")
     recoveries = job["statistics"]["recoveries"]
     return recoveries > 0, f"{recoveries=} without a fault"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

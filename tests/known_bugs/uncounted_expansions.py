@@ -3,19 +3,19 @@
 The driver of a narrow search is killed after half of the positions. --control kills no node.
 """
 
-import rig
+import harness
 
 WORKLOAD = "untuned-sliding-10x10"
 
 
 def check_promise(arguments):
-    total_count = rig.read_expected_result(WORKLOAD)["reachable_positions"]
-    cluster = rig.Cluster(["1GiB"] * 3)
-    job_id = cluster.submit_job(0, rig.read_workload(WORKLOAD))["id"]
-    has_advanced = rig.wait_until(
+    total_count = harness.read_expected_result(WORKLOAD)["reachable_positions"]
+    cluster = harness.Cluster(["1GiB"] * 3)
+    job_id = cluster.submit_job(0, harness.read_workload(WORKLOAD))["id"]
+    has_advanced = harness.wait_until(
         lambda: cluster.get_position_count(1, job_id) > total_count / 2, 60
     )
-    rig.require_condition(has_advanced, "the search was not seen beyond half of the positions")
+    harness.require_condition(has_advanced, "the search was not seen beyond half of the positions")
     if not arguments.control:
         cluster.kill_nodes([0])
     expansion_count = cluster.get_job(1, job_id, wait=60)["statistics"]["positions_expanded"]
@@ -27,4 +27,4 @@ def check_promise(arguments):
     )
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

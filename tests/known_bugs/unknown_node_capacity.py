@@ -5,7 +5,7 @@
 
 import time
 
-from rig import Cluster, require_condition, run_case, wait_until
+from harness import Cluster, require_condition, run_case, wait_until
 
 LOT = {"kind": "parking", "target": "A", "start": [label * 2 + "." * 10 for label in "ABCDEFG"]}
 

@@ -6,14 +6,14 @@
 import socket
 import time
 
-import rig
+import harness
 
 READER_COUNT = 6
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB"])
-    text = rig.read_workload("parking-deep")
+    cluster = harness.Cluster(["256MiB"])
+    text = harness.read_workload("parking-deep")
     cluster.submit_job(0, text, wait=60)
     cluster.submit_batch(0, [{"text": text}] * 100, wait=60)
     readers = []
@@ -23,7 +23,7 @@ def check_promise(arguments):
             continue
         reader = socket.socket()
         reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)  # As on Ethernet.
-        reader.connect(("127.0.0.1", rig.BASE_PORT + 1))
+        reader.connect(("127.0.0.1", harness.BASE_PORT + 1))
         reader.sendall(
             f"GET /v1/jobs HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n".encode()
         )
@@ -34,4 +34,4 @@ def check_promise(arguments):
     return elapsed_seconds > 20, f"a list of one job took {elapsed_seconds:.1f} s"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

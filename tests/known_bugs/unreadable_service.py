@@ -8,14 +8,14 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import rig
+import harness
 
 
 def check_promise(arguments):
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/var/lib"], check=True)
     directory = Path(tempfile.mkdtemp()) / "main"
-    rig.run_neroli("cluster", "up", "--dir", directory, "--local", 1, "--memory=128MiB")
-    rig.run_neroli("cluster", "down", "--dir", directory)
+    harness.run_neroli("cluster", "up", "--dir", directory, "--local", 1, "--memory=128MiB")
+    harness.run_neroli("cluster", "down", "--dir", directory)
     service_directory = Path("/var/lib/neroli/0")
     (service_directory / "positions").mkdir(parents=True)
     (service_directory / "identity").write_text("cluster 0000000000000001 node 0")
@@ -27,4 +27,4 @@ def check_promise(arguments):
     return process.returncode != 0, f"up exits with {process.returncode}: {process.stderr.strip()}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

@@ -7,12 +7,12 @@ The copy is taken while `neroli node` runs, and its source is renamed after the 
 import shutil
 import signal
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["128MiB"])
-    puzzle = rig.read_workload("small-parking")
+    cluster = harness.Cluster(["128MiB"])
+    puzzle = harness.read_workload("small-parking")
     cluster.submit_job(0, puzzle, wait=60)
     cluster_directory, data_directory = cluster.config_path.parent, cluster.get_data_directory(0)
     shutil.copytree(
@@ -24,12 +24,12 @@ def check_promise(arguments):
         data_directory.rename(cluster.directory / "renamed")
 
     options = ["--dir", cluster_directory, "--threads=1", "--memory=128MiB"]
-    process = rig.run_neroli("cluster", "up", *options, check=False)
+    process = harness.run_neroli("cluster", "up", *options, check=False)
     if "may be outdated" in process.stderr:
         return False, "up refuses the copy"
-    rig.require_condition(process.returncode == 0, f"up failed: {process.stderr}")
+    harness.require_condition(process.returncode == 0, f"up failed: {process.stderr}")
     status, _ = cluster.send_request(0, "GET", f"/v1/jobs/{job['id']}")
     return status == 404, f"up starts the copy, and a {job['state']} job gets {status=}"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

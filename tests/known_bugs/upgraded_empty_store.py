@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import rig
+import harness
 
 FIXTURE_PATH = Path(__file__).resolve().parents[1] / "fixtures" / "cluster-0.3.0.tar.xz"
 NONCE_PATTERN = re.compile(r"cluster_nonce = .*")
@@ -40,7 +40,7 @@ def check_promise(arguments):
         with contextlib.closing(sqlite3.connect(old_directory / "node-1" / "jobs.db")) as database:
             database.executescript("DELETE FROM jobs")
 
-    cluster = rig.Cluster(["256MiB"] * 3)
+    cluster = harness.Cluster(["256MiB"] * 3)
     cluster.kill_nodes(cluster.node_ids)
     nonce_line = NONCE_PATTERN.search((old_directory / "cluster.toml").read_text())[0]
     cluster.config_path.write_text(NONCE_PATTERN.sub(nonce_line, cluster.config_path.read_text()))
@@ -50,12 +50,12 @@ def check_promise(arguments):
 
     job_id = json.loads((old_directory / "ended-jobs.jsonl").read_text().splitlines()[0])["id"]
     cluster.start_nodes([0, 1], LD_PRELOAD=str(library_path))
-    rig.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
+    harness.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
     status, _ = cluster.send_request(0, "GET", f"/v1/jobs/{job_id}")
     cluster.start_nodes([2], LD_PRELOAD=str(library_path))
     cluster.require_all_healthy()
-    rig.require_condition(cluster.get_job(1, job_id), f"{job_id=} is missing with all nodes up")
+    harness.require_condition(cluster.get_job(1, job_id), f"{job_id=} is missing with all nodes up")
     return status != 200, f"{status=} while node 2 is down"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

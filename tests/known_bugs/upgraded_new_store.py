@@ -7,12 +7,12 @@ on stores of format version 2. --control replaces no disk.
 import shutil
 import signal
 
-import rig
+import harness
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster(["256MiB"] * 3)
-    job_id = cluster.submit_job(0, rig.read_workload("small-tokens"), wait=30)["id"]
+    cluster = harness.Cluster(["256MiB"] * 3)
+    job_id = cluster.submit_job(0, harness.read_workload("small-tokens"), wait=30)["id"]
     if not arguments.control:
         cluster.kill_nodes([1])
         shutil.rmtree(cluster.get_data_directory(1))
@@ -20,14 +20,14 @@ def check_promise(arguments):
         cluster.require_all_healthy()
     cluster.kill_nodes(cluster.node_ids, signal.SIGTERM)
     for node_id in cluster.node_ids:
-        rig.convert_store_to_version_2(cluster.get_data_directory(node_id))
+        harness.convert_store_to_version_2(cluster.get_data_directory(node_id))
     cluster.start_nodes([0, 1])
-    rig.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
+    harness.wait_until(lambda: cluster.are_healthy([0, 1]), 20)
     status, _ = cluster.send_request(0, "GET", f"/v1/jobs/{job_id}")
     cluster.start_nodes([2])
     cluster.require_all_healthy()
-    rig.require_condition(cluster.get_job(1, job_id), f"{job_id=} is missing with all nodes up")
+    harness.require_condition(cluster.get_job(1, job_id), f"{job_id=} is missing with all nodes up")
     return status != 200, f"{status=} while node 2 is down"
 
 
-rig.run_case(check_promise)
+harness.run_case(check_promise)

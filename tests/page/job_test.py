@@ -96,7 +96,7 @@ class JobTest(PageTest):
             self.browser.find_visible("#replay-board .label").rect["height"], 12
         )
 
-    def test_running_job_is_marked_unfinished_and_cancelled(self):
+    def test_running_job_has_complete_history_unfinished_and_cancelled(self):
         browser = self.browser
         self.submit_text(LARGE_PUZZLE.read_text(), "running")
         browser.wait_for_text("#depth-heading", "Unfinished")

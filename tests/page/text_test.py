@@ -51,7 +51,7 @@ class TextTest(PageTest):
         )
         self.browser.wait_for_text("#preview-summary", "5 × 4")
 
-    def test_error_is_marked_in_the_text(self):
+    def test_error_has_complete_history_in_the_text(self):
         browser = self.browser
         texts_with_locations = [
             'start = """\nAB.\n.|?.\n"""',

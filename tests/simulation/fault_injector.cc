@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "tests/simulation/parcel_loss.h"
+#include "tests/simulation/routed_run_loss.h"
 
 namespace neroli::simulation {
 namespace {
@@ -114,7 +114,7 @@ MessageAction FaultInjector::intercept_message(Message& message) {
   }
   if (message.channel == Channel::kSearchData) {
     action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
-    is_parcel_loss_due_ = is_parcel_loss_due_ && !remove_parcel(message.payload);
+    is_routed_run_loss_due_ = is_routed_run_loss_due_ && !remove_routed_run(message.payload);
   }
   return action;
 }
@@ -272,8 +272,8 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kFrameLoss:
       next_frame_copy_count_ = random_.draw_boolean(0.5) ? 0 : 2;
       return [] {};
-    case FaultKind::kParcelLoss:
-      is_parcel_loss_due_ = true;
+    case FaultKind::kRoutedRunLoss:
+      is_routed_run_loss_due_ = true;
       return [] {};
     case FaultKind::kLogLoss:
       zero_log_files(node_id);

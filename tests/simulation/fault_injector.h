@@ -72,7 +72,7 @@ class FaultInjector {
   std::vector<Duration> slow_write_delays_;  // By receiver.
   std::vector<Duration> link_delays_;        // By node.
   std::optional<std::size_t> next_frame_copy_count_;
-  bool is_parcel_loss_due_ = false;
+  bool is_routed_run_loss_due_ = false;
   std::map<NodeId, Backup> backups_;
 };
 

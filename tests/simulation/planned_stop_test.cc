@@ -464,7 +464,7 @@ TEST(RetirementTest, SearchContinuesWhenAllNodesAreFarFromTheWorkers) {
   });
   ASSERT_LT((job.simulator.get_time() - start_time) / 1s, 120);
   EXPECT_GE(job.count_probes("engine.retire_member"), 3);
-  EXPECT_LT(job.count_probes("handover_after_resignation"), 10);
+  EXPECT_LT(job.count_probes("handover_on_driver_request"), 10);
   job.verify_result(0);
 }
 

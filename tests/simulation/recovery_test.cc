@@ -74,7 +74,7 @@ TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
       RunningJob job(create_scenario_without_snapshots(node_count));
       job.simulator.get_disk(faulty_id).set_read_failing(true);
       EXPECT_LE(job.verify_result(0).recoveries, 2);
-      EXPECT_EQ(job.count_probes("handover_after_resignation"), faulty_id == 0 ? 1 : 0);
+      EXPECT_EQ(job.count_probes("handover_on_driver_request"), faulty_id == 0 ? 1 : 0);
       EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
     }
   }

@@ -450,8 +450,8 @@ void change_role_of_next_run(RunningJob& job) {
     const auto frame = take_trailer<FrameTrailer>(payload);
     if (frame.kind == FrameKind::kEndMarker && payload.size() > frame.summary_size) {
       const std::size_t trailer_offset =
-          payload.size() - frame.summary_size - sizeof(ParcelTrailer);
-      message.payload[trailer_offset + offsetof(ParcelTrailer, role)] = kGoalRole;
+          payload.size() - frame.summary_size - sizeof(RoutedRunTrailer);
+      message.payload[trailer_offset + offsetof(RoutedRunTrailer, role)] = kGoalRole;
       has_changed_role = true;
     }
     return MessageAction{};

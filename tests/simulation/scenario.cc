@@ -107,7 +107,7 @@ const char* get_fault_name(FaultKind kind) {
                                                                "fault.connection_reset",
                                                                "fault.frame_loss",
                                                                "fault.total_power_loss",
-                                                               "fault.parcel_loss",
+                                                               "fault.routed_run_loss",
                                                                "fault.log_loss",
                                                                "fault.record_damage",
                                                                "fault.slow_links",

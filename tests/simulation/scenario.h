@@ -29,10 +29,10 @@ enum class FaultKind : std::uint8_t {
   kConnectionReset,
   kFrameLoss,  // Drops or duplicates one search message, which a working network never does.
   kTotalPowerLoss,
-  kParcelLoss,    // Removes one run from a frame, as only a bug or faulty memory does.
-  kLogLoss,       // Zeroes some segment files.
-  kRecordDamage,  // Corrupts a row of the job store. The node restarts at the fault's end.
-  kSlowLinks,     // Delays all messages from and to a node.
+  kRoutedRunLoss,  // Removes one run from a frame, as only a bug or faulty memory does.
+  kLogLoss,        // Zeroes some segment files.
+  kRecordDamage,   // Corrupts a row of the job store. The node restarts at the fault's end.
+  kSlowLinks,      // Delays all messages from and to a node.
   kHungRecordStore,
   kUnreadableRecordStore,  // Its data stays intact.
   kCorruptRecordStore,

@@ -272,7 +272,7 @@ ExitStatus run_cluster_restart(const Options& options) {
     print_warning("the wire protocol version changes, so all nodes restart at once");
     validate_credentials(cluster);
     // Finds a host that hangs while the other nodes still serve.
-    launcher->survey_stores(node_ids);
+    launcher->inspect_stores(node_ids);
     return restart_nodes(cluster, *launcher, options, node_ids);
   }
   ExitStatus final_status = ExitStatus::kSuccess;

@@ -46,7 +46,7 @@ bool has_remote_store(ManagedCluster cluster, const std::string& remote_director
   cluster.settings.remote_directory = remote_directory;
   try {
     const std::vector<NodeId> node_ids = select_nodes(cluster.config, {});
-    return !create_ssh_launcher(cluster)->survey_stores(node_ids).stored_ids.empty();
+    return !create_ssh_launcher(cluster)->inspect_stores(node_ids).stored_ids.empty();
   } catch (const InputError&) {
     return false;  // The directory is another cluster's.
   }
@@ -122,42 +122,42 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   const std::vector<NodeId> running_ids = find_running_nodes(cluster.config, node_ids);
   std::vector<NodeId> stopped_ids(node_ids.begin(), node_ids.end());
   std::erase_if(stopped_ids, [&](NodeId id) { return std::ranges::count(running_ids, id) > 0; });
-  StoreSurvey survey = launcher.survey_stores(stopped_ids);
-  std::vector<LaunchFailure> failures = std::move(survey.failures);
+  StoreInventory inventory = launcher.inspect_stores(stopped_ids);
+  std::vector<LaunchFailure> failures = std::move(inventory.failures);
   const auto start_nodes = [&](std::span<const NodeId> ids) {
     // The operator has declared the other data obsolete.
     if (cluster.settings.has_started == false) remove_job_markers(cluster, ids);
     std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
   };
-  if (!cluster.settings.has_started && running_ids.empty() && survey.stored_ids.empty()) {
+  if (!cluster.settings.has_started && running_ids.empty() && inventory.stored_ids.empty()) {
     require_no_service_data(cluster, launcher, select_nodes(cluster.config, {}));
   }
-  if (!may_have_started(cluster) && running_ids.empty() && survey.stored_ids.empty()) {
-    start_nodes(survey.empty_ids);
+  if (!may_have_started(cluster) && running_ids.empty() && inventory.stored_ids.empty()) {
+    start_nodes(inventory.empty_ids);
     // A new local cluster has no job to serve, and may need another directory for other ports.
-    if (!failures.empty() && !cluster.settings.uses_ssh) launcher.stop_nodes(survey.empty_ids);
+    if (!failures.empty() && !cluster.settings.uses_ssh) launcher.stop_nodes(inventory.empty_ids);
     if (failures.empty() || has_running_node(cluster.config)) record_start(cluster);
     return failures;
   }
   record_start(cluster);
   if (cluster.settings.has_started != false) {
-    const std::vector<NodeId> outdated_ids = launcher.find_service_nodes(survey.stored_ids);
-    for (const NodeId node_id : outdated_ids) std::erase(survey.stored_ids, node_id);
+    const std::vector<NodeId> outdated_ids = launcher.find_service_nodes(inventory.stored_ids);
+    for (const NodeId node_id : outdated_ids) std::erase(inventory.stored_ids, node_id);
     if (!outdated_ids.empty())
       failures.push_back(format_outdated_store_failure(cluster, outdated_ids));
   }
   // An empty majority founds a cluster unless it reaches a node that has records.
-  start_nodes(survey.stored_ids);
-  if (survey.empty_ids.empty()) return failures;
+  start_nodes(inventory.stored_ids);
+  if (inventory.empty_ids.empty()) return failures;
   if (has_running_node(cluster.config)) {
     if (cluster.settings.has_started != false)
-      require_no_other_data(cluster, launcher, survey.empty_ids);
-    start_nodes(survey.empty_ids);
+      require_no_other_data(cluster, launcher, inventory.empty_ids);
+    start_nodes(inventory.empty_ids);
     return failures;
   }
   if (!failures.empty()) {
     failures.push_back(fmt::format("node {} has no job store, and no running node to fetch it from",
-                                   fmt::join(survey.empty_ids, ", ")));
+                                   fmt::join(inventory.empty_ids, ", ")));
     return failures;
   }
   throw InputError(fmt::format(
@@ -165,7 +165,7 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
       "its jobs. Start a node that has its data as well, or restore the previous hosts, ssh users "
       "or data directories. If systemd or `neroli node` ran the nodes, start them that way. If "
       "nodes were added or removed, {}. If no node has data, {}",
-      fmt::join(survey.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
+      fmt::join(inventory.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
 }
 
 void record_running_nodes(const ManagedCluster& cluster) {
@@ -201,15 +201,15 @@ void check_remote_directory_change(const ManagedCluster& cluster,
     throw InputError("--remote-dir cannot change while nodes run: run `cluster down` first");
   }
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, {});
-  const StoreSurvey survey = create_ssh_launcher(cluster)->survey_stores(node_ids);
-  if (2 * survey.stored_ids.size() > node_ids.size()) return;
+  const StoreInventory inventory = create_ssh_launcher(cluster)->inspect_stores(node_ids);
+  if (2 * inventory.stored_ids.size() > node_ids.size()) return;
   // An interrupted first start leaves job stores, but no record of them.
   if (!may_have_started(cluster) && !has_remote_store(cluster, previous_directory)) return;
-  report_failures(survey.failures);
+  report_failures(inventory.failures);
   throw InputError(fmt::format(
       "--remote-dir {:?} has the job stores of only {} of {} nodes, and this cluster has used {}: "
       "omit the option, or move that directory on each host first. If no host has data, {}",
-      cluster.settings.remote_directory, survey.stored_ids.size(), node_ids.size(),
+      cluster.settings.remote_directory, inventory.stored_ids.size(), node_ids.size(),
       previous_directory.empty() ? "the default" : fmt::format("{:?}", previous_directory),
       format_empty_start_advice(cluster)));
 }

@@ -66,19 +66,19 @@ class LocalLauncher final : public NodeLauncher {
  public:
   explicit LocalLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
 
-  StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
-    StoreSurvey survey;
+  StoreInventory inspect_stores(std::span<const NodeId> node_ids) override {
+    StoreInventory inventory;
     for (const NodeId node_id : node_ids) {
       const std::filesystem::path path = get_path(node_id, "") / "jobs.db";
       try {
         const bool has_store = is_regular_file(path) && file_size(path) > 0;
-        (has_store ? survey.stored_ids : survey.empty_ids).push_back(node_id);
+        (has_store ? inventory.stored_ids : inventory.empty_ids).push_back(node_id);
       } catch (const std::filesystem::filesystem_error& error) {
-        survey.failures.push_back(fmt::format("node {} did not start: cannot access {}: {}",
-                                              node_id, path.string(), error.code().message()));
+        inventory.failures.push_back(fmt::format("node {} did not start: cannot access {}: {}",
+                                                 node_id, path.string(), error.code().message()));
       }
     }
-    return survey;
+    return inventory;
   }
 
   std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {

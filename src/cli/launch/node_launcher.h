@@ -25,7 +25,7 @@ using LaunchFailure = std::string;
 inline constexpr std::string_view kCannotReloadMessage = "cannot reload credentials";
 
 // A node whose host or directory has failed is in neither list.
-struct StoreSurvey {
+struct StoreInventory {
   std::vector<NodeId> stored_ids;  // These nodes have a job store.
   std::vector<NodeId> empty_ids;
   std::vector<LaunchFailure> failures;
@@ -36,7 +36,7 @@ class NodeLauncher {
  public:
   virtual ~NodeLauncher() = default;
   // Changes nothing. Throws InputError if it finds directories of another cluster, and no store.
-  virtual StoreSurvey survey_stores(std::span<const NodeId> node_ids) = 0;
+  virtual StoreInventory inspect_stores(std::span<const NodeId> node_ids) = 0;
   // Returns those that have a data directory of the systemd unit and no job store, or have run with
   // other data since they last used their store. Skips a host that fails; start_nodes then fails
   // too.

@@ -56,26 +56,26 @@ class SshLauncher final : public NodeLauncher {
  public:
   explicit SshLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
 
-  StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
-    StoreSurvey survey;
+  StoreInventory inspect_stores(std::span<const NodeId> node_ids) override {
+    StoreInventory inventory;
     bool has_other_cluster = false;
-    survey.failures = visit_hosts(node_ids, [&](const HostNodes& nodes) {
+    inventory.failures = visit_hosts(node_ids, [&](const HostNodes& nodes) {
       const std::lock_guard lock(mutex_);
       has_other_cluster |= nodes.remote_nodes.has_other_cluster();
       nodes.remote_nodes.require_own_directory();
       for (const NodeId node_id : nodes.node_ids) {
         const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
-        (node != nullptr && node->has_store ? survey.stored_ids : survey.empty_ids)
+        (node != nullptr && node->has_store ? inventory.stored_ids : inventory.empty_ids)
             .push_back(node_id);
       }
     });
     // Beside the stores of this cluster, such a host is only a faulty one.
-    if (has_other_cluster && survey.stored_ids.empty()) {
-      throw InputError(fmt::format("{}", fmt::join(survey.failures, "; ")));
+    if (has_other_cluster && inventory.stored_ids.empty()) {
+      throw InputError(fmt::format("{}", fmt::join(inventory.failures, "; ")));
     }
-    std::ranges::sort(survey.stored_ids);
-    std::ranges::sort(survey.empty_ids);
-    return survey;
+    std::ranges::sort(inventory.stored_ids);
+    std::ranges::sort(inventory.empty_ids);
+    return inventory;
   }
 
   std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {

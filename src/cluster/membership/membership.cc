@@ -363,7 +363,7 @@ void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   const Ballot ballot{++max_term_, environment_.generate_random()};
   coordinator_ = std::make_shared<Coordinator>(
       environment_, gatherer_, ballot, roster_id_, states,
-      Coordinator::Listener{[this] { step_down(); }, [this] { resign_term(); },
+      Coordinator::Listener{[this] { step_down(); }, [this] { abandon_term(); },
                             std::bind_front(&Membership::set_roster, this)});
   coordinator_->request_heartbeat();
   // The first heartbeat carries no states, and a job that resumes here must not wait for the lost
@@ -381,7 +381,7 @@ void Membership::step_down() {
 }
 
 // The other nodes campaign first.
-void Membership::resign_term() {
+void Membership::abandon_term() {
   spdlog::warn("this node runs too slowly to detect failures; it no longer coordinates");
   coordinator_.reset();
   heartbeat_time_.reset();

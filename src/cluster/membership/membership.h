@@ -85,7 +85,7 @@ class Membership {
   void start_campaign(std::optional<Ballot> failed_ballot);
   void finish_campaign(const GatherReplies& replies, bool is_won);
   void step_down();
-  void resign_term();
+  void abandon_term();
   void set_view(std::vector<NodeState> view);
 
   Environment& environment_;

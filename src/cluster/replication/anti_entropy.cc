@@ -31,7 +31,7 @@ void AntiEntropy::handle_view_update() {
   if (now - std::exchange(heartbeat_time_, now) > kMaxHeartbeatGap) may_be_superseded_ = true;
   if (!context_.replica.is_caught_up()) may_be_superseded_ = false;
   if (!may_be_superseded_) return;
-  // The coordinator runs the surveys, so it has the newest boot records.
+  // The coordinator runs the replica queries, so it has the newest boot records.
   const bool can_ask_coordinator =
       !membership_.is_coordinator() && membership_.get_state(*coordinator_id) == NodeState::kReady;
   if (const auto peer = can_ask_coordinator ? coordinator_id : choose_peer(NodeState::kReady)) {

@@ -15,7 +15,7 @@ void append_boot_record(NodeId node, const BootRecord& record, wire::BootRecords
 
 }  // namespace
 
-BootRecord create_boot_record(const BootRecord& known, bool is_marked,
+BootRecord create_boot_record(const BootRecord& known, bool has_complete_history,
                               std::chrono::system_clock::time_point wall_time,
                               std::uint64_t random_bits) {
   const std::uint64_t time_ms = std::max<std::int64_t>(
@@ -24,7 +24,7 @@ BootRecord create_boot_record(const BootRecord& known, bool is_marked,
     const std::uint64_t counter = std::max((number >> kTieBreakerBitCount) + 1, time_ms);
     return counter << kTieBreakerBitCount | random_bits >> (64 - kTieBreakerBitCount);
   };
-  if (is_marked) return {known.store_number, raise_number(known.boot_number)};
+  if (has_complete_history) return {known.store_number, raise_number(known.boot_number)};
   return {raise_number(known.store_number), 0};
 }
 

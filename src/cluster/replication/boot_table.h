@@ -21,7 +21,7 @@ struct BootRecord {
 
 // Returns a record above `known`. That of an unmarked store also outranks every later boot of the
 // store that it replaces.
-BootRecord create_boot_record(const BootRecord& known, bool is_marked,
+BootRecord create_boot_record(const BootRecord& known, bool has_complete_history,
                               std::chrono::system_clock::time_point wall_time,
                               std::uint64_t random_bits);
 

@@ -6,14 +6,14 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "cluster/replication/replica_survey.h"
+#include "cluster/replication/replica_query.h"
 
 namespace neroli {
 namespace {
 
 constexpr Duration kMinCatchUpRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxCatchUpRetryDelay = std::chrono::milliseconds(250);
-// Spreads the survey requests of a large cluster that starts at once.
+// Spreads the replica query requests of a large cluster that starts at once.
 constexpr Duration kCatchUpSpreadPerNode = std::chrono::microseconds(500);
 // Longer than the election timeout, after which a process without heartbeats dials all nodes.
 constexpr Duration kFencePeriod = std::chrono::seconds(5);
@@ -35,7 +35,7 @@ auto CatchUp::bind_attempt(Action action) {
   };
 }
 
-NodeId CatchUp::get_surveyor_id() const {
+NodeId CatchUp::get_querier_id() const {
   return membership_.get_coordinator_id().value_or(context_.environment.node_id);
 }
 
@@ -51,7 +51,7 @@ bool CatchUp::has_waited_for_absent_nodes() const {
 
 bool CatchUp::is_fenced() const {
   const Replica& replica = context_.replica;
-  return replica.is_superseded() && (surveyed_boot_id_ != replica.get_boot_id() ||
+  return replica.is_superseded() && (queried_boot_id_ != replica.get_boot_id() ||
                                      context_.environment.clock->get_time() < fence_end_time_);
 }
 
@@ -59,8 +59,8 @@ bool CatchUp::is_fenced() const {
 // Any start compares first, because it can lose its sources and then depend on the mark.
 bool CatchUp::must_compare_boot_record() const {
   const Replica& replica = context_.replica;
-  return !has_compared_boot_record_ && !replica.has_boot_record() && replica.is_marked() &&
-         !replica.is_empty();
+  return !has_compared_boot_record_ && !replica.has_boot_record() &&
+         replica.has_complete_history() && !replica.is_empty();
 }
 
 void CatchUp::extend_fence() {
@@ -71,7 +71,7 @@ void CatchUp::update_attempt() {
   Environment& environment = context_.environment;
   const Replica& replica = context_.replica;
   if (attempt_ && attempt_->boot_id != replica.get_boot_id()) attempt_.reset();
-  if (attempt_ && attempt_->surveyor_id && attempt_->surveyor_id != get_surveyor_id()) {
+  if (attempt_ && attempt_->querier_id && attempt_->querier_id != get_querier_id()) {
     attempt_.reset();
   }
   if (replica.is_caught_up() || !replica.is_writable()) return majority_time_.reset();
@@ -98,80 +98,81 @@ void CatchUp::update_attempt() {
 void CatchUp::start_attempt() {
   Replica& replica = context_.replica;
   if (replica.has_boot_record() || must_compare_boot_record() || replica.is_empty() || is_fenced())
-    return request_survey();
-  replica.write_boot_record(/*is_founder=*/false, bind_attempt([this](bool is_synced) {
-                              is_synced ? request_survey() : schedule_retry();
+    return request_replica_query();
+  replica.write_boot_record(/*is_bootstrap=*/false, bind_attempt([this](bool is_synced) {
+                              is_synced ? request_replica_query() : schedule_retry();
                             }));
 }
 
-void CatchUp::request_survey() {
+void CatchUp::request_replica_query() {
   const NodeId self = context_.environment.node_id;
   const std::size_t node_count = context_.environment.get_node_count();
   const bool allows_relay = has_waited_for_absent_nodes() && !must_compare_boot_record();
   BootTable own_record(node_count);
   own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
   wire::RecordRequest request;
-  request.mutable_survey()->set_allows_relay(allows_relay);
-  *request.mutable_survey()->mutable_boot_records() =
+  request.mutable_replica_query()->set_allows_relay(allows_relay);
+  *request.mutable_replica_query()->mutable_boot_records() =
       own_record.encode_differences(BootTable(node_count));
-  // The request waits for the survey in progress and then for its own.
-  Duration timeout = 3 * kSurveyRoundTimeout + 2 * kAbsentNodeTimeout;
+  // The request waits for the replica query in progress and then for its own.
+  Duration timeout = 3 * kReplicaQueryRoundTimeout + 2 * kAbsentNodeTimeout;
   if (has_ready_quorum_in_view()) {
     // The first reply can be lost on a connection to the previous process, so it is awaited less.
-    timeout = (has_requested_survey_ ? 3 : 1) * kSurveyRoundTimeout;
+    timeout = (has_requested_replica_query_ ? 3 : 1) * kReplicaQueryRoundTimeout;
   }
-  has_requested_survey_ = true;
-  attempt_->surveyor_id = get_surveyor_id();
+  has_requested_replica_query_ = true;
+  attempt_->querier_id = get_querier_id();
   context_.gatherer.gather_replies(
-      {GatherService::kRecords, {get_surveyor_id()}, request.SerializeAsString(), timeout},
+      {GatherService::kRecords, {get_querier_id()}, request.SerializeAsString(), timeout},
       bind_attempt([this, node_count, allows_relay](const GatherReplies& replies) {
-        attempt_->surveyor_id.reset();
+        attempt_->querier_id.reset();
         if (replies.empty()) return schedule_retry();
         const auto reply = parse_message<wire::RecordReply>(replies.begin()->second.payload);
-        merge_survey(decode_summary_result(reply, node_count),
-                     allows_relay && reply.has_tried_absent_nodes());
+        merge_replica_query(decode_summary_result(reply, node_count),
+                            allows_relay && reply.has_tried_absent_nodes());
       }));
 }
 
-void CatchUp::merge_survey(const SummaryResult& survey, bool has_tried_absent_nodes) {
+void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool has_tried_absent_nodes) {
   const NodeId self = context_.environment.node_id;
-  const auto own_summary = survey.summaries.find(self);
-  if (own_summary == survey.summaries.end()) {
-    // A survey omits a replica that has yet to learn that its boot record is outranked.
+  const auto own_summary = replica_query.summaries.find(self);
+  if (own_summary == replica_query.summaries.end()) {
+    // A replica query omits a replica that has yet to learn that its boot record is outranked.
     return context_.replica.merge_boot_table(
-        survey.boot_table, bind_attempt([this](bool /*is_synced*/) { schedule_retry(); }));
+        replica_query.boot_table, bind_attempt([this](bool /*is_synced*/) { schedule_retry(); }));
   }
   const BootId boot_id = own_summary->second.boot_id;
-  const bool has_changed = std::exchange(surveyed_boot_id_, boot_id) != boot_id;
+  const bool has_changed = std::exchange(queried_boot_id_, boot_id) != boot_id;
   if (has_changed) extend_fence();
   if (boot_id != attempt_->boot_id) {
     record_probe("catch_up_fenced");
     if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);
     return schedule_retry();
   }
-  if (survey.summaries.size() >= get_majority_size(context_.environment)) {
+  if (replica_query.summaries.size() >= get_majority_size(context_.environment)) {
     has_compared_boot_record_ = true;
   }
   const auto count_sources = [=, this](ReplicaSummaries sources) {
     const Replica& replica = context_.replica;
-    const bool is_merge_complete = sources.size() == survey.summaries.size();
+    const bool is_merge_complete = sources.size() == replica_query.summaries.size();
     std::erase_if(sources, [&](const auto& source) {
       const NodeId node = source.first;
       return node == self ||
-             survey.boot_table.get_record(node) < replica.get_boot_table().get_record(node);
+             replica_query.boot_table.get_record(node) < replica.get_boot_table().get_record(node);
     });
-    apply_rule({.node_count = context_.environment.get_node_count(),
-                .source_count = sources.size(),
-                .ready_source_count = count_summaries(sources, &ReplicaSummary::is_ready),
-                .marked_source_count = count_summaries(sources, &ReplicaSummary::is_marked),
-                .has_tried_absent_nodes = has_tried_absent_nodes && is_merge_complete,
-                .has_offered_boot_record = replica.has_boot_record(),
-                .is_marked = replica.is_marked(),
-                .is_empty = replica.is_empty(),
-                .has_job_records = replica.get_index().get_record_count() > 0,
-                .has_set_aside_store = replica.has_set_aside_store()});
+    apply_rule(
+        {.node_count = context_.environment.get_node_count(),
+         .source_count = sources.size(),
+         .ready_source_count = count_summaries(sources, &ReplicaSummary::is_ready),
+         .marked_source_count = count_summaries(sources, &ReplicaSummary::has_complete_history),
+         .has_tried_absent_nodes = has_tried_absent_nodes && is_merge_complete,
+         .has_offered_boot_record = replica.has_boot_record(),
+         .has_complete_history = replica.has_complete_history(),
+         .is_empty = replica.is_empty(),
+         .has_job_records = replica.get_index().get_record_count() > 0,
+         .has_corrupt_store = replica.has_corrupt_store()});
   };
-  merge_replicas(context_, survey, bind_attempt(count_sources));
+  merge_replicas(context_, replica_query, bind_attempt(count_sources));
 }
 
 void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
@@ -189,11 +190,11 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
             "and import a backup");
       }
       return schedule_retry();
-    case CatchUpAction::kWriteFounderMark:
+    case CatchUpAction::kWriteBootstrapHistoryFlag:
       return replica.write_mark(start_next_attempt);
-    case CatchUpAction::kWriteFounderBootRecord:
-      record_probe("catch_up_founded_cluster");
-      return replica.write_boot_record(/*is_founder=*/true, start_next_attempt);
+    case CatchUpAction::kWriteBootstrapBootRecord:
+      record_probe("catch_up_bootstrapped_cluster");
+      return replica.write_boot_record(/*is_bootstrap=*/true, start_next_attempt);
     case CatchUpAction::kFinishFromReadyNodes:
       record_probe("catch_up_from_ready_nodes");
       break;

@@ -12,7 +12,7 @@
 namespace neroli {
 
 // Makes this node's replica ready after a start or a reset. Each attempt writes a boot record if
-// one is due, requests a survey, merges its replicas and applies choose_catch_up_action.
+// one is due, requests a replica query, merges its replicas and applies choose_catch_up_action.
 //
 // A superseded process is fenced: it writes no boot record, which would supersede the other process
 // in turn, until there has been no sign of that process for 5 s.
@@ -26,8 +26,8 @@ class CatchUp {
 
  private:
   struct Attempt {
-    BootId boot_id = 0;                 // Of the replica.
-    std::optional<NodeId> surveyor_id;  // Set while the survey is awaited.
+    BootId boot_id = 0;                // Of the replica.
+    std::optional<NodeId> querier_id;  // Set while the replica query is awaited.
     std::unique_ptr<Timer> timer;
   };
 
@@ -35,15 +35,15 @@ class CatchUp {
   template <typename Action>
   auto bind_attempt(Action action);
 
-  [[nodiscard]] NodeId get_surveyor_id() const;
+  [[nodiscard]] NodeId get_querier_id() const;
   [[nodiscard]] bool has_ready_quorum_in_view() const;
   [[nodiscard]] bool has_waited_for_absent_nodes() const;
   [[nodiscard]] bool is_fenced() const;
   [[nodiscard]] bool must_compare_boot_record() const;
   void extend_fence();
   void start_attempt();
-  void request_survey();
-  void merge_survey(const SummaryResult& survey, bool has_tried_absent_nodes);
+  void request_replica_query();
+  void merge_replica_query(const SummaryResult& replica_query, bool has_tried_absent_nodes);
   void apply_rule(const CatchUpEvidence& evidence);
   void schedule_retry();
   void end_attempt();
@@ -53,10 +53,10 @@ class CatchUp {
   std::shared_ptr<Attempt> attempt_;
   std::optional<TimePoint> majority_time_;  // Since when a majority is live during the catch-up.
   std::unique_ptr<Timer> absent_node_timer_;
-  std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
-  std::optional<BootId> refused_boot_id_;   // Under which kRefuseNewCluster was last logged.
-  bool has_compared_boot_record_ = false;   // With a majority, since the start of the process.
-  bool has_requested_survey_ = false;
+  std::optional<BootId> queried_boot_id_;  // Of the replica that last answered for this node ID.
+  std::optional<BootId> refused_boot_id_;  // Under which kRefuseNewCluster was last logged.
+  bool has_compared_boot_record_ = false;  // With a majority, since the start of the process.
+  bool has_requested_replica_query_ = false;
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };

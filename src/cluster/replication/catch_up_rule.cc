@@ -6,11 +6,12 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
   const std::size_t majority_size = evidence.node_count / 2 + 1;
   const std::size_t quorum_size = get_catch_up_quorum_size(evidence.node_count);
   const std::size_t store_count = evidence.source_count + 1;
-  const std::size_t marked_count = evidence.marked_source_count + (evidence.is_marked ? 1 : 0);
+  const std::size_t marked_count =
+      evidence.marked_source_count + (evidence.has_complete_history ? 1 : 0);
   const bool has_all_nodes = store_count == evidence.node_count;
 
-  if (evidence.has_set_aside_store && has_all_nodes && !evidence.has_job_records) {
-    // The marks of a minority without boot records are those of empty founders.
+  if (evidence.has_corrupt_store && has_all_nodes && !evidence.has_job_records) {
+    // The marks of a minority without boot records are those of empty bootstrapping nodes.
     const std::size_t min_marked_count = evidence.is_empty ? majority_size : 1;
     if (marked_count < min_marked_count) return CatchUpAction::kRefuseNewCluster;
   }
@@ -21,15 +22,16 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
       return CatchUpAction::kFinishFromMarkedStores;
     }
   }
-  if (!evidence.is_empty || evidence.has_set_aside_store) return CatchUpAction::kRetry;
-  const bool may_found =
+  if (!evidence.is_empty || evidence.has_corrupt_store) return CatchUpAction::kRetry;
+  const bool may_bootstrap =
       has_all_nodes || (evidence.has_tried_absent_nodes && store_count >= majority_size);
-  if (!evidence.is_marked && !may_found) return CatchUpAction::kRetry;
-  // A boot record ends the founding on every store that it reaches, so a majority is marked first.
+  if (!evidence.has_complete_history && !may_bootstrap) return CatchUpAction::kRetry;
+  // A boot record ends the bootstrap on every store that it reaches, so a majority is marked first.
   if (evidence.marked_source_count + 1 >= majority_size) {
-    return CatchUpAction::kWriteFounderBootRecord;
+    return CatchUpAction::kWriteBootstrapBootRecord;
   }
-  return evidence.is_marked ? CatchUpAction::kRetry : CatchUpAction::kWriteFounderMark;
+  return evidence.has_complete_history ? CatchUpAction::kRetry
+                                       : CatchUpAction::kWriteBootstrapHistoryFlag;
 }
 
 }  // namespace neroli

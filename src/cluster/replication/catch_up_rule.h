@@ -10,8 +10,8 @@ constexpr std::size_t get_catch_up_quorum_size(std::size_t node_count) {
   return (node_count + 1) / 2;
 }
 
-// What a node knows after it has merged a survey. A source is another node that answered both
-// rounds under one boot ID, is not superseded, and whose records are merged.
+// What a node knows after it has merged a replica query. A source is another node that answered
+// both rounds under one boot ID, is not superseded, and whose records are merged.
 struct CatchUpEvidence {
   std::size_t node_count = 0;
   std::size_t source_count = 0;
@@ -20,10 +20,10 @@ struct CatchUpEvidence {
   // This node and every source have tried the absent nodes, and all answers are merged.
   bool has_tried_absent_nodes = false;
   bool has_offered_boot_record = false;
-  bool is_marked = false;
+  bool has_complete_history = false;
   bool is_empty = false;  // The store has neither job records nor boot records.
   bool has_job_records = false;
-  bool has_set_aside_store = false;
+  bool has_corrupt_store = false;
 };
 
 enum class CatchUpAction : std::uint8_t {
@@ -35,8 +35,8 @@ enum class CatchUpAction : std::uint8_t {
   kFinishFromAllNodes,
   kFinishFromMarkedStores,
   // The two steps that found a cluster. The node stays unready.
-  kWriteFounderMark,
-  kWriteFounderBootRecord,  // With the mark, if the store lacks it.
+  kWriteBootstrapHistoryFlag,
+  kWriteBootstrapBootRecord,  // With the mark, if the store lacks it.
 };
 
 // The catch-up rule of docs/job-records.md. Performs no I/O.

@@ -106,13 +106,14 @@ void answer_list(const RecordContext& context, const std::shared_ptr<PageSelecto
 }  // namespace
 
 RecordServer::RecordServer(RecordContext context, const Membership& membership)
-    : context_(context), survey_(context, membership) {
+    : context_(context), replica_query_(context, membership) {
   context.gatherer.set_handler(
       GatherService::kRecords,
       [this](NodeId origin, const std::string& payload, std::function<void(std::string)> reply) {
         auto request = parse_message<wire::RecordRequest>(payload);
-        if (request.has_survey()) {
-          return survey_.request_survey(origin, request.survey(), std::move(reply));
+        if (request.has_replica_query()) {
+          return replica_query_.request_replica_query(origin, request.replica_query(),
+                                                      std::move(reply));
         }
         context_.replica.run_after_first_load(
             [this, request = std::move(request), reply = std::move(reply)]() mutable {
@@ -181,7 +182,7 @@ void RecordServer::answer_summary(const wire::SummaryRequest& request,
   const auto send_summary = [&replica, request_table, send_reply](bool has_succeeded) {
     wire::RecordReply reply;
     reply.mutable_summary()->set_root_digest(replica.get_index().get_root_digest());
-    reply.mutable_summary()->set_is_marked(replica.is_marked());
+    reply.mutable_summary()->set_has_complete_history(replica.has_complete_history());
     reply.mutable_summary()->set_has_succeeded(has_succeeded && replica.is_writable());
     *reply.mutable_boot_records() = replica.get_boot_table().encode_differences(request_table);
     send_reply(std::move(reply));
@@ -198,9 +199,9 @@ void RecordServer::relay_summary_request(std::vector<NodeId> targets,
                                          const SyncCallback& callback) {
   const auto merge_answers = [this, callback](const SummaryResult& result) {
     if (result.summaries.empty()) return callback(true);
-    // A long transfer outlasts its survey, and the next surveys must not repeat it.
+    // A long transfer outlasts its replica query, and the next replica queries must not repeat it.
     if (std::exchange(is_merging_relay_, true)) return callback(false);
-    record_probe("survey_relay_answered");
+    record_probe("replica_query_relay_answered");
     merge_replicas(
         context_, result,
         [this, callback, answer_count = result.summaries.size()](const ReplicaSummaries& merged) {

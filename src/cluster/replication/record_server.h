@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "cluster/replication/replica_survey.h"
+#include "cluster/replication/replica_query.h"
 
 namespace neroli {
 
@@ -13,7 +13,7 @@ class RecordServer {
   // Registers the handler of GatherService::kRecords.
   RecordServer(RecordContext context, const Membership& membership);
 
-  void handle_view_update() { survey_.handle_view_update(); }
+  void handle_view_update() { replica_query_.handle_view_update(); }
 
  private:
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
@@ -23,7 +23,7 @@ class RecordServer {
   void relay_summary_request(std::vector<NodeId> targets, const SyncCallback& callback);
 
   RecordContext context_;
-  ReplicaSurvey survey_;
+  ReplicaQuery replica_query_;
   bool is_merging_relay_ = false;
 };
 

@@ -48,18 +48,19 @@ void Replica::finish_load(StoreContents contents) {
                              !contents.index.contains_versions(index_) ||
                              contents.state.boot_table != expected_table;
   // A start repairs damage without a failed operation.
-  if (!has_index_ && (has_lost_data || contents.has_set_aside_store)) ++metrics_.store_errors;
+  if (!has_index_ && (has_lost_data || contents.has_corrupt_store)) ++metrics_.store_errors;
   if (has_lost_data) {
     record_probe("records_store_lost_data");
     spdlog::error("job store has lost records; fetching them from the other nodes");
   }
   // An old copy of the store must not restore a mark that this process has cleared.
-  const bool was_unmarked = !state_.is_marked && !is_empty();
-  state_.is_marked = contents.state.is_marked && !has_lost_data && !was_unmarked;
+  const bool was_unmarked = !state_.has_complete_history && !is_empty();
+  state_.has_complete_history =
+      contents.state.has_complete_history && !has_lost_data && !was_unmarked;
   state_.boot_table.merge_table(expected_table);
   set_synced_state(std::move(contents.state));
   is_state_stored_ = contents.is_state_stored;
-  has_set_aside_store_ = contents.has_set_aside_store;
+  has_corrupt_store_ = contents.has_corrupt_store;
   index_ = std::move(contents.index);
   corrupt_ids_ = std::move(contents.corrupt_ids);
   update_metrics();
@@ -133,16 +134,16 @@ bool Replica::is_empty() const {
 }
 
 void Replica::write_mark(SyncCallback callback) {
-  state_.is_marked = true;
+  state_.has_complete_history = true;
   sync_state(std::move(callback));
 }
 
-void Replica::write_boot_record(bool is_founder, SyncCallback callback) {
-  if (is_founder) state_.is_marked = true;
+void Replica::write_boot_record(bool is_bootstrap, SyncCallback callback) {
+  if (is_bootstrap) state_.has_complete_history = true;
   const NodeId self = environment_.node_id;
   state_.boot_table.set_record(
       self,
-      create_boot_record(state_.boot_table.get_record(self), state_.is_marked,
+      create_boot_record(state_.boot_table.get_record(self), state_.has_complete_history,
                          environment_.clock->get_wall_time(), environment_.generate_random()));
   is_superseded_ = false;
   sync_state([this, boot_id = get_boot_id(), callback = std::move(callback)](bool is_synced) {
@@ -159,12 +160,12 @@ void Replica::merge_boot_table(const BootTable& table, SyncCallback callback) {
   if (is_outranked) {
     // Without a record of its own, the process has only found that of its predecessor. So has one
     // that started on an old marked store, whose records cannot outrank those of a newer store.
-    is_superseded_ = recorded_boot_id_ && (was_ever_caught_up_ || !state_.is_marked);
+    is_superseded_ = recorded_boot_id_ && (was_ever_caught_up_ || !state_.has_complete_history);
     if (is_superseded_) {
       record_probe("records_process_superseded");
       spdlog::error("another process has used node ID {}; this one is fenced", self);
     }
-    state_.is_marked = false;
+    state_.has_complete_history = false;
     reset_boot_id();
   }
   sync_state(std::move(callback));

@@ -61,11 +61,13 @@ class Replica {
 
   [[nodiscard]] BootId get_boot_id() const { return environment_.boot_id + reset_count_; }
   [[nodiscard]] std::uint32_t get_reset_count() const { return reset_count_; }
-  [[nodiscard]] bool is_marked() const { return state_.is_marked && synced_state_.is_marked; }
+  [[nodiscard]] bool has_complete_history() const {
+    return state_.has_complete_history && synced_state_.has_complete_history;
+  }
   // True if the replica has neither job records nor boot records.
   [[nodiscard]] bool is_empty() const;
   // True if the last load has found a damaged store that this node has set aside.
-  [[nodiscard]] bool has_set_aside_store() const { return has_set_aside_store_; }
+  [[nodiscard]] bool has_corrupt_store() const { return has_corrupt_store_; }
   // True if a boot record was synced under the current boot ID.
   [[nodiscard]] bool has_boot_record() const { return recorded_boot_id_ == get_boot_id(); }
   // True if another process has outranked the last boot record of this one.
@@ -76,8 +78,8 @@ class Replica {
 
   // The callbacks of these three methods can run inside the call.
   void write_mark(SyncCallback callback);
-  // Raises this node's boot record. With `is_founder`, the same write marks the store.
-  void write_boot_record(bool is_founder, SyncCallback callback);
+  // Raises this node's boot record. With `is_bootstrap`, the same write marks the store.
+  void write_boot_record(bool is_bootstrap, SyncCallback callback);
   // Unmarks and resets the replica if `table` outranks this node's boot record.
   void merge_boot_table(const BootTable& table, SyncCallback callback);
 
@@ -142,7 +144,7 @@ class Replica {
   ReplicaState state_;  // With the changes that are not synced yet.
   ReplicaState synced_state_;
   bool is_state_stored_ = false;
-  bool has_set_aside_store_ = false;
+  bool has_corrupt_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;
   std::set<JobId> unsynced_ended_ids_;  // Their records are being written.

@@ -60,7 +60,7 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
     tally->add_reply(node, reply);
     (*summaries)[node] = {get_replica_boot_id(gather_reply.boot_id, reply),
                           reply.summary().root_digest(), reply.is_ready(),
-                          reply.summary().is_marked(), reply.summary().has_succeeded()};
+                          reply.summary().has_complete_history(), reply.summary().has_succeeded()};
   };
   gatherer.gather_replies({.service = GatherService::kRecords,
                            .targets = std::move(request.targets),
@@ -85,12 +85,13 @@ wire::RecordReply encode_summary_result(const SummaryResult& result) {
   *reply.mutable_boot_records() = result.boot_table.encode_records();
   std::map<std::tuple<std::uint64_t, bool, bool>, wire::SummaryGroup*> groups;
   for (const auto& [node, summary] : result.summaries) {
-    wire::SummaryGroup*& group = groups[{summary.root_digest, summary.is_ready, summary.is_marked}];
+    wire::SummaryGroup*& group =
+        groups[{summary.root_digest, summary.is_ready, summary.has_complete_history}];
     if (group == nullptr) {
       group = reply.add_groups();
       group->set_root_digest(summary.root_digest);
       group->set_is_ready(summary.is_ready);
-      group->set_is_marked(summary.is_marked);
+      group->set_has_complete_history(summary.has_complete_history);
     }
     group->add_node_ids(node);
     group->add_boot_ids(summary.boot_id);
@@ -104,7 +105,8 @@ SummaryResult decode_summary_result(const wire::RecordReply& reply, std::size_t 
     for (int index = 0; index < std::min(group.node_ids_size(), group.boot_ids_size()); ++index) {
       if (group.node_ids(index) >= node_count) continue;
       result.summaries[group.node_ids(index)] = {group.boot_ids(index), group.root_digest(),
-                                                 group.is_ready(), group.is_marked(), true};
+                                                 group.is_ready(), group.has_complete_history(),
+                                                 true};
     }
   }
   return result;

@@ -17,7 +17,7 @@ struct ReplicaSummary {
   BootId boot_id = 0;  // Of the replica.
   std::uint64_t root_digest = 0;
   bool is_ready = false;
-  bool is_marked = false;
+  bool has_complete_history = false;
   // False if the replica is superseded, or has failed to sync or to relay the request.
   bool is_countable = false;
 };
@@ -44,7 +44,7 @@ struct SummaryResult {
 void gather_summaries(Gatherer& gatherer, SummaryRequest request,
                       std::function<void(SummaryResult)> callback);
 
-// The form in which a survey returns its result. Precondition: every summary is countable.
+// The form in which a replica query returns its result. Precondition: every summary is countable.
 wire::RecordReply encode_summary_result(const SummaryResult& result);
 SummaryResult decode_summary_result(const wire::RecordReply& reply, std::size_t node_count);
 

@@ -20,7 +20,7 @@ std::uint64_t compute_state_checksum(wire::ReplicaState message) {
 
 std::string encode_replica_state(const ReplicaState& state) {
   wire::ReplicaState message;
-  message.set_is_marked(state.is_marked);
+  message.set_has_complete_history(state.has_complete_history);
   *message.mutable_boot_records() = state.boot_table.encode_records();
   message.set_checksum(compute_state_checksum(message));
   return message.SerializeAsString();
@@ -33,7 +33,8 @@ ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_cou
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
-  return {message.is_marked(), BootTable(node_count).overlay_records(message.boot_records())};
+  return {message.has_complete_history(),
+          BootTable(node_count).overlay_records(message.boot_records())};
 }
 
 StoreContents read_contents(RecordStore& store, std::size_t node_count,
@@ -41,10 +42,10 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
   // GCC 12 destroys the members of a nested aggregate twice if a later initializer throws.
   const ReplicaState unmarked_state{false, BootTable(node_count)};
   StoreContents contents{.state = unmarked_state,
-                         .has_set_aside_store = store.has_set_aside_files(),
+                         .has_corrupt_store = store.has_corrupt_files(),
                          .index = RecordIndex(max_name_suffix_bytes)};
   store.scan_records([&](StoredRecord row) {
-    contents.state.is_marked = true;
+    contents.state.has_complete_history = true;
     const JobId id = row.id;
     const Record record = extract_verified_record(row);
     if (!record) {

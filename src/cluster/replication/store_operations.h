@@ -16,8 +16,8 @@ namespace neroli {
 
 // What a store holds beside the job records.
 struct ReplicaState {
-  // The store has caught up or founded the cluster, and is not known to have lost data since.
-  bool is_marked = false;
+  // The store has caught up or bootstrapped the cluster, and is not known to have lost data since.
+  bool has_complete_history = false;
   BootTable boot_table;
   bool operator==(const ReplicaState&) const = default;
 };
@@ -25,7 +25,7 @@ struct ReplicaState {
 struct StoreContents {
   ReplicaState state;
   bool is_state_stored = false;
-  bool has_set_aside_store = false;
+  bool has_corrupt_store = false;
   RecordIndex index = RecordIndex();  // Omits the corrupt records.
   std::vector<Record> unfinished_records{};
   std::vector<JobId> corrupt_ids{};

@@ -95,33 +95,35 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
       request.driver_id() >= context_.environment.get_node_count()) {
     return;
   }
-  const bool is_resignation = origin == request.driver_id();
+  const bool is_driver_request = origin == request.driver_id();
   std::shared_ptr<const SearchOutcome> outcome;
   if (request.has_searched_outcome())
     outcome = std::make_shared<SearchOutcome>(decode_outcome(request.searched_outcome()));
-  const auto pass_check =
-      [this, id, suspect = *assignment, is_resignation, outcome, is_planned = request.is_planned(),
-       awaits_invitation = request.awaits_invitation(), is_idle = request.is_idle(),
-       remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
-        const Assignments::Assignment* current = assignments_.find_assignment(id);
-        if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
-            !context_.replica.is_ready()) {
-          return;
-        }
-        record_probe(is_resignation ? "handover_after_resignation" : "handover_of_silent_driver");
-        spdlog::warn("job {}: taking over from node {}, which {}", format_job_id(id),
-                     suspect.driver.node_id, is_resignation ? "has resigned" : "does not answer");
-        ++context_.metrics.jobs_reassigned;
-        const Environment& environment = context_.environment;
-        take_over_job_(
-            change_driver(*suspect.record, {environment.node_id, environment.boot_id}, is_idle),
-            is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
-            awaits_invitation);
-      };
+  const auto pass_check = [this, id, suspect = *assignment, is_driver_request, outcome,
+                           is_planned = request.is_planned(),
+                           awaits_invitation = request.awaits_invitation(),
+                           is_idle = request.is_idle(),
+                           remaining_count = std::make_shared<int>(is_driver_request ? 1 : 2)] {
+    const Assignments::Assignment* current = assignments_.find_assignment(id);
+    if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
+        !context_.replica.is_ready()) {
+      return;
+    }
+    record_probe(is_driver_request ? "handover_on_driver_request" : "handover_of_silent_driver");
+    spdlog::warn("job {}: taking over from node {}, which {}", format_job_id(id),
+                 suspect.driver.node_id,
+                 is_driver_request ? "has requested a driver change" : "does not answer");
+    ++context_.metrics.jobs_reassigned;
+    const Environment& environment = context_.environment;
+    take_over_job_(
+        change_driver(*suspect.record, {environment.node_id, environment.boot_id}, is_idle),
+        is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
+        awaits_invitation);
+  };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();
   });
-  if (is_resignation) return;
+  if (is_driver_request) return;
   membership_.ping_nodes({request.driver_id()}, kDriverPingTimeout,
                          [pass_check](const std::map<NodeId, BootId>& boot_ids) {
                            if (boot_ids.empty()) pass_check();

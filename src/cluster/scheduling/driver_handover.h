@@ -35,8 +35,8 @@ void find_largest_node(const Environment& environment, Gatherer& gatherer,
                        std::function<void(const LargestNode&)> completion);
 
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
-// resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the
-// coordinator replaces a dead driver, and a live one repeats the failure.
+// requests it. It needs no coordinator, which may be the same node. A lost request costs only time:
+// the coordinator replaces a dead driver, and a live one repeats the failure.
 class DriverHandover {
  public:
   // Receives the uncommitted record that names this node, the driver that it replaces

@@ -29,8 +29,8 @@ constexpr std::size_t kSearchBytesPerRecordByte = 5;
 constexpr std::size_t kHandoverCapacityDivisor = 3;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // A driver that cannot store an outcome for this long asks for a successor.
-constexpr Duration kResignationDelay = milliseconds(10'000);
-constexpr Duration kResignationRetryDelay = milliseconds(1000);
+constexpr Duration kDriverChangeDelay = milliseconds(10'000);
+constexpr Duration kDriverChangeRetryDelay = milliseconds(1000);
 // While this node works through a backlog, the outcome of a job in a pack waits this long for the
 // others.
 constexpr Duration kOutcomeBatchDelay = milliseconds(500);
@@ -51,7 +51,7 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       assignments_(assignments),
       validator_(validator),
       share_client_(context.environment, context.gatherer, membership,
-                    [this] { resign_waiting_jobs(); }),
+                    [this] { request_driver_change_for_waiting_jobs(); }),
       share_server_(context.environment, context.gatherer, membership),
       handover_(context, membership, replicator, assignments,
                 std::bind_front(&Scheduler::take_over_job, this)),
@@ -498,7 +498,7 @@ std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job
 void Scheduler::publish_outcome(const Record& outcome) {
   const auto found = jobs_.find(outcome->id);
   if (found == jobs_.end()) return;
-  schedule_resignation(found->second, kResignationDelay);
+  schedule_driver_change(found->second, kDriverChangeDelay);
   if (outcome->version.state == RecordState::kFailed && found->second.solution) {
     // A client that stops polling at the failure must have seen the solution.
     commit_solution(found->second, [this, outcome] { store_outcome(outcome); });
@@ -509,20 +509,20 @@ void Scheduler::publish_outcome(const Record& outcome) {
 
 // On a grid, heartbeats can reach a node that cannot reach a majority. No other node would then
 // replace it. Each request goes to another successor, because it can reach only some.
-void Scheduler::schedule_resignation(DrivenJob& job, Duration delay) {
+void Scheduler::schedule_driver_change(DrivenJob& job, Duration delay) {
   const Environment& environment = context_.environment;
   if (is_full_mesh(environment)) return;
-  job.resignation_timer = environment.clock->start_timer(delay, [&, this] {
+  job.driver_change_timer = environment.clock->start_timer(delay, [&, this] {
     if (membership_.get_coordinator_id()) {
       replace_driver(format_job_id(job.record->id), environment.node_id,
                      environment.generate_random(), /*is_planned=*/false);
     }
-    schedule_resignation(job, kResignationRetryDelay);
+    schedule_driver_change(job, kDriverChangeRetryDelay);
   });
 }
 
 // On a grid, heartbeats can also reach a node that cannot reach the coordinator.
-void Scheduler::resign_waiting_jobs() {
+void Scheduler::request_driver_change_for_waiting_jobs() {
   const Environment& environment = context_.environment;
   if (is_full_mesh(environment)) return;
   for (const JobId& id : running_ids_) {

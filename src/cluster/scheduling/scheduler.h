@@ -70,8 +70,8 @@ class Scheduler final : public SearchHost {
     std::optional<std::vector<Move>> solution{};
     std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
     bool has_released_slot = false;
-    std::optional<SizeClass> size_class{};       // From the start, if the queue has estimated it.
-    std::unique_ptr<Timer> resignation_timer{};  // From the end of the search.
+    std::optional<SizeClass> size_class{};         // From the start, if the queue has estimated it.
+    std::unique_ptr<Timer> driver_change_timer{};  // From the end of the search.
   };
 
   void handle_request(NodeId origin, const std::string& payload,
@@ -98,8 +98,8 @@ class Scheduler final : public SearchHost {
   // Returns std::nullopt if the search was stopped.
   std::optional<stored::JobRecord> finish_search(const std::string& job_id);
   void publish_outcome(const Record& outcome);
-  void schedule_resignation(DrivenJob& job, Duration delay);
-  void resign_waiting_jobs();
+  void schedule_driver_change(DrivenJob& job, Duration delay);
+  void request_driver_change_for_waiting_jobs();
   void store_outcome(const Record& outcome);
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);

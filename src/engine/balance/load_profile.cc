@@ -111,20 +111,20 @@ PrefixInterval LoadProfile::cut_interval(const PrefixInterval& interval, std::ui
 
 std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& profile,
                                                           std::span<const PrefixInterval> intervals,
-                                                          std::size_t worker_count,
+                                                          std::size_t thread_count,
                                                           std::uint64_t min_load,
                                                           std::uint64_t max_load) {
   std::vector<std::vector<PrefixInterval>> tasks;
   std::uint64_t remaining_load = profile.get_load({});
-  // Workers wait for half of the last task on average, about 1% of the round.
-  min_load = std::max(min_load, remaining_load / worker_count / 40);
+  // Threads wait for half of the last task on average, about 1% of the round.
+  min_load = std::max(min_load, remaining_load / thread_count / 40);
   std::uint64_t task_load = 0;
   std::uint64_t free_load = 0;
   for (PrefixInterval rest : intervals) {
     while (true) {
       if (free_load <= task_load / 4) {
         const std::uint64_t share =
-            worker_count == 1 ? max_load : remaining_load / worker_count * 3 / 4;
+            thread_count == 1 ? max_load : remaining_load / thread_count * 3 / 4;
         task_load = std::min(std::max(share, min_load), max_load);
         free_load = task_load;
         tasks.emplace_back();

@@ -50,11 +50,11 @@ class LoadProfile {
   std::uint64_t sample_load_ = 1;
 };
 
-// Divides `intervals` into tasks. With several workers the tasks shrink from max_load towards
-// min_load, so that all workers finish together.
+// Divides `intervals` into tasks. With several threads the tasks shrink from max_load towards
+// min_load, so that all threads finish together.
 std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& profile,
                                                           std::span<const PrefixInterval> intervals,
-                                                          std::size_t worker_count,
+                                                          std::size_t thread_count,
                                                           std::uint64_t min_load,
                                                           std::uint64_t max_load);
 

@@ -138,14 +138,14 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
                                                  const wire::RoundSummary& summary,
                                                  const PartitionPlanInput& input,
                                                  const SearchTuning& tuning) {
-  const std::uint64_t median = find_median(summary.worker_speeds());
+  const std::uint64_t median = find_median(summary.thread_speeds());
   std::vector<std::uint64_t> capacities(width, median * input.thread_count);
-  for (int slot = 0; slot < std::min(summary.worker_speeds_size(), static_cast<int>(width));
+  for (int slot = 0; slot < std::min(summary.thread_speeds_size(), static_cast<int>(width));
        ++slot) {
     const std::uint64_t speed =
-        summary.worker_speeds(slot) == 0 ? median : summary.worker_speeds(slot);
+        summary.thread_speeds(slot) == 0 ? median : summary.thread_speeds(slot);
     capacities[slot] =
-        std::min(speed, median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
+        std::min(speed, median * tuning.max_speed_percent / 100) * summary.thread_counts(slot);
   }
 
   if (summary.is_driver_idle() && width > 1) capacities[0] = 0;

@@ -81,9 +81,9 @@ TEST_F(PartitionPlanTest, WidthFollowsFrontierSize) {
   EXPECT_EQ(compute_next_partition_plan().target_shares.size(), input.member_count);
 }
 
-TEST_F(PartitionPlanTest, TargetsAreProportionalToSpeedAndWorkerCount) {
-  for (const std::uint32_t speed : {100, 100, 50}) summary.add_worker_speeds(speed);
-  for (const std::uint32_t count : {2, 1, 2}) summary.add_worker_counts(count);
+TEST_F(PartitionPlanTest, TargetsAreProportionalToSpeedAndThreadCount) {
+  for (const std::uint32_t speed : {100, 100, 50}) summary.add_thread_speeds(speed);
+  for (const std::uint32_t count : {2, 1, 2}) summary.add_thread_counts(count);
   EXPECT_THAT(compute_next_partition_plan().target_shares,
               ElementsAre(kWholeShare / 2, kWholeShare / 4, kWholeShare / 4));
 }

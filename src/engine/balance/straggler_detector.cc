@@ -26,7 +26,7 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
   const int width = summary.link_milliseconds_size();
   if (width < kMinWidth) return {};
   const std::uint64_t usual_delay = find_median(summary.link_milliseconds());
-  const std::uint64_t usual_speed = find_median(summary.worker_speeds());
+  const std::uint64_t usual_speed = find_median(summary.thread_speeds());
   const bool is_large_round =
       get_sum(summary.counters(), kExpandedCounter) >= kMinMeanPositionCount * width;
 
@@ -36,7 +36,7 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
   std::map<NodeId, Duration> stragglers;
   for (int slot = 0; slot < width; ++slot) {
     const std::uint64_t delay = summary.link_milliseconds(slot);
-    const std::uint64_t speed = summary.worker_speeds(slot);
+    const std::uint64_t speed = summary.thread_speeds(slot);
     const bool has_slow_links =
         delay > kSlowdownFactor * usual_delay &&
         std::chrono::milliseconds(delay - usual_delay) > std::min(elapsed / 4, kAlwaysCostlyDelay);

@@ -8,9 +8,9 @@
 
 namespace neroli {
 
-// Finds the members that delay every round even without ranges, because they still relay parcels
-// and end markers: those whose links are mostly far slower than the median, or whose processors
-// are.
+// Finds the members that delay every round even without ranges, because they still relay routed
+// runs and end markers: those whose links are mostly far slower than the median, or whose
+// processors are.
 class StragglerDetector {
  public:
   // `state` is the one with which the round began. Returns the members that have delayed this round

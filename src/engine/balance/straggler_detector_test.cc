@@ -18,7 +18,7 @@ class StragglerDetectorTest : public ::testing::Test {
   StragglerDetectorTest() {
     for (NodeId slot = 0; slot < 8; ++slot) {
       state.add_members()->set_node_id(100 + slot);
-      summary.add_worker_speeds(1000);
+      summary.add_thread_speeds(1000);
       summary.add_link_milliseconds(10);
     }
   }
@@ -36,15 +36,15 @@ class StragglerDetectorTest : public ::testing::Test {
 };
 
 TEST_F(StragglerDetectorTest, ModerateDifferencesAreTolerated) {
-  summary.set_worker_speeds(2, 400);
-  summary.set_worker_speeds(3, 0);
+  summary.set_thread_speeds(2, 400);
+  summary.set_thread_speeds(3, 0);
   summary.set_link_milliseconds(5, 35);
   add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
   EXPECT_THAT(add_rounds(100, 50ms), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, IgnoresTheSpeedOfAnIdleDriver) {
-  summary.set_worker_speeds(0, 10);
+  summary.set_thread_speeds(0, 10);
   summary.set_is_driver_idle(true);
   add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
   EXPECT_THAT(add_rounds(10), IsEmpty());
@@ -63,7 +63,7 @@ TEST_F(StragglerDetectorTest, ShortDelayDoesNotMatterInLongRounds) {
 }
 
 TEST_F(StragglerDetectorTest, FindsSlowProcessorOnlyInLargeRounds) {
-  summary.set_worker_speeds(2, 100);
+  summary.set_thread_speeds(2, 100);
   EXPECT_THAT(add_rounds(3), IsEmpty());
   add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
   EXPECT_THAT(add_rounds(3), ElementsAre(Pair(102, 600ms)));

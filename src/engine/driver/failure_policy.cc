@@ -14,9 +14,9 @@ namespace neroli {
 namespace {
 
 // When the links to this many peers fail, the likelier cause is their common end.
-constexpr std::size_t kLostPeerCountToResign = 3;
+constexpr std::size_t kLostPeerCountForDriverChange = 3;
 // A driver that cannot read its disk loses each copy of a trace entry that it is given.
-constexpr std::uint32_t kLostTraceEntryCountToResign = 5;
+constexpr std::uint32_t kLostTraceEntryCountForDriverChange = 5;
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(25);
 constexpr std::uint32_t kMaxBackoffFactor = 20;
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
@@ -26,7 +26,7 @@ constexpr std::chrono::minutes kAbsentNodeTimeout{10};
 }  // namespace
 
 bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count) {
-  return unreachable_count >= kLostPeerCountToResign && unreachable_count > member_count;
+  return unreachable_count >= kLostPeerCountForDriverChange && unreachable_count > member_count;
 }
 
 bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count) {
@@ -56,19 +56,20 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   FailureResponse response;
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id &&
       !is_read_error(failure.detail())) {
-    response.resigns = std::exchange(has_read_corrupt_data_, true);
+    response.requests_driver_change = std::exchange(has_read_corrupt_data_, true);
   }
   if (failure.detail() == kLostTraceEntryReason) {
-    response.resigns = ++recent_.lost_trace_entry_count >= kLostTraceEntryCountToResign;
+    response.requests_driver_change =
+        ++recent_.lost_trace_entry_count >= kLostTraceEntryCountForDriverChange;
   }
-  response.resigns |=
+  response.requests_driver_change |=
       failure.detail() == kStarvationReason && failure.suspect_id() == node_.node_id;
   std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
   // A refusal mostly shows a crash. Otherwise, the link check finds the driver cut off.
   if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.detail() != kRefusalReason &&
       link_ends.erase(node_.node_id) > 0) {
     recent_.lost_peer_ids.merge(link_ends);
-    response.resigns = recent_.lost_peer_ids.size() >= kLostPeerCountToResign;
+    response.requests_driver_change = recent_.lost_peer_ids.size() >= kLostPeerCountForDriverChange;
   }
   response.retry_delay = kRetryDelayStep * std::min(recent_.attempt_count++, kMaxBackoffFactor);
   return response;
@@ -87,7 +88,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
     if (reply.storage_failure().empty() && unready_ids.contains(node_id)) continue;
     ++failed_count;
     if (reply.storage_failure().empty())
-      return {.retry_delay = kResignationDelay, .hands_over = true};
+      return {.retry_delay = kDriverChangeDelay, .hands_over = true};
     is_repeated &= reply.storage_failure_count() > 1;
     if (is_read_error(reply.storage_failure())) unreadable_id = node_id;
   }

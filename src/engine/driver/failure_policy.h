@@ -14,14 +14,14 @@
 namespace neroli {
 
 // A driver that has asked for a successor asks again after this time.
-inline constexpr Duration kResignationDelay = std::chrono::seconds(1);
+inline constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
 
 inline constexpr const char* kLostTraceEntryReason = "a trace entry is lost";
 
 // How a job continues after a failed attempt.
 struct FailureResponse {
   Duration retry_delay{};
-  bool resigns = false;     // The driver is likely to be the faulty node.
+  bool requests_driver_change = false;  // The driver is likely to be the faulty node.
   bool hands_over = false;  // Another node should drive, and can read the entries of this one.
   // If not empty, the job releases the cluster until the retry, and shows this reason.
   std::string waiting_reason = {};

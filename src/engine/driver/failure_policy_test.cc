@@ -37,22 +37,22 @@ TEST_F(FailurePolicyTest, RejectsTheStepOfADigestMismatchUntilTheSearchAdvances)
   EXPECT_GT(policy.get_first_rejected_step(), kStep);
 }
 
-TEST_F(FailurePolicyTest, ResignsWhenLinksToThreePeersFail) {
-  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 0, 1).resigns);
-  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 2, 0).resigns);
-  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 4).resigns);
-  EXPECT_TRUE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 0).resigns);
+TEST_F(FailurePolicyTest, RequestsDriverChangeWhenLinksToThreePeersFail) {
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 0, 1).requests_driver_change);
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 2, 0).requests_driver_change);
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 4).requests_driver_change);
+  EXPECT_TRUE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 0).requests_driver_change);
 }
 
-TEST_F(FailurePolicyTest, ResignsIfATraceEntryKeepsGettingLost) {
+TEST_F(FailurePolicyTest, RequestsDriverChangeIfATraceEntryKeepsGettingLost) {
   const wire::Failure failure =
       create_failure(wire::FAILURE_CAUSE_STOPPED, 0, 0, kLostTraceEntryReason);
   for (const std::uint64_t progress : {1, 2}) {
     policy.record_progress(progress);
     for (int count = 1; count < 5; ++count)
-      EXPECT_FALSE(policy.handle_failure(failure, kStep).resigns);
+      EXPECT_FALSE(policy.handle_failure(failure, kStep).requests_driver_change);
   }
-  EXPECT_TRUE(policy.handle_failure(failure, kStep).resigns);
+  EXPECT_TRUE(policy.handle_failure(failure, kStep).requests_driver_change);
 }
 
 TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {

@@ -136,7 +136,8 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   retire_straggler(summary, elapsed);
   state_ = state;
   is_waiting_for_tables_ = false;
-  if (std::exchange(attempt_->may_need_leavers, attempt_->is_replaying)) leaving_ids_.clear();
+  if (std::exchange(attempt_->may_need_draining_nodes, attempt_->is_replaying))
+    leaving_ids_.clear();
   if (std::exchange(attempt_->is_replaying, false)) {
     spdlog::info("job {}: the replay took {} ms", request_.job_id,
                  (environment_.clock->get_time() - recovery_time_) / std::chrono::milliseconds(1));

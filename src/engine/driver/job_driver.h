@@ -70,7 +70,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool omits_outputs = false;
     bool is_replaying = false;
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
-    bool may_need_leavers = false;         // Until the round after the replay has ended.
+    bool may_need_draining_nodes = false;  // Until the round after the replay has ended.
     std::function<void()> continue_on_share;
     std::unique_ptr<Timer> pause_notification_timer;
     std::size_t roster_size = 1;
@@ -125,7 +125,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void restart_search();
   void start_trace();
   void apply_response(const FailureResponse& response);
-  void resign_job(bool is_planned);
+  void request_driver_change(bool is_planned);
   void recover_from_failure(const wire::Failure& failure);
   void wait_for_stable_nodes(std::size_t live_count, TimePoint deadline);
   void restart_attempt(const std::string& reason);

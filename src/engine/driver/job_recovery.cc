@@ -62,7 +62,8 @@ void JobDriver::apply_response(const FailureResponse& response) {
         environment_.clock->start_timer({}, [this, error = response.error] { fail_job(error); });
     return;
   }
-  if (response.resigns || response.hands_over) resign_job(/*is_planned=*/response.hands_over);
+  if (response.requests_driver_change || response.hands_over)
+    request_driver_change(/*is_planned=*/response.hands_over);
   if (!response.waiting_reason.empty()) {
     waiting_reason_ = response.waiting_reason;
     is_waiting_for_storage_ = true;
@@ -77,7 +78,7 @@ void JobDriver::restart_attempt(const std::string& reason) {
                                 environment_.node_id, reason));
 }
 
-void JobDriver::resign_job(bool is_planned) {
+void JobDriver::request_driver_change(bool is_planned) {
   host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id, is_planned);
 }
 
@@ -99,7 +100,7 @@ bool JobDriver::handle_leave(NodeId node_id) {
   if (!attempt_ || is_every_node_leaving_ ||
       std::ranges::none_of(list_reachable_nodes(), can_drive_on))
     return false;
-  if (attempt_->stall_detector && !attempt_->is_replaying && !attempt_->may_need_leavers) {
+  if (attempt_->stall_detector && !attempt_->is_replaying && !attempt_->may_need_draining_nodes) {
     // A search that has never had a share is cheap to repeat.
     const bool is_small = state_.members_size() == 1 && state_.share_size() == 0 &&
                           (!share_.get_share() || attempt_->continue_on_share);
@@ -157,9 +158,10 @@ bool JobDriver::declines_to_drive(const RecoveryInput& input, std::size_t unreac
     apply_response(respond_to_storage_failure(input.replies, node_.get_resources(), unready_ids,
                                               node_.get_absence_times(), now - *start_time));
   } else if (hands_over) {
-    apply_response({.retry_delay = kResignationDelay, .hands_over = true});
-  } else if (is_driver_cut_off(input.members.size() - input.leaver_count, unreachable_count)) {
-    resign_job(/*is_planned=*/false);
+    apply_response({.retry_delay = kDriverChangeDelay, .hands_over = true});
+  } else if (is_driver_cut_off(input.members.size() - input.draining_node_count,
+                               unreachable_count)) {
+    request_driver_change(/*is_planned=*/false);
   }
   return attempt_->has_failed;
 }
@@ -182,7 +184,8 @@ bool JobDriver::reject_small_members(const RecoveryInput& input) {
     return input.replies.at(node_id).capacity_bytes() < min_capacity_bytes;
   };
   if (!is_too_small(environment_.node_id)) {
-    const auto members = std::span(input.members).first(input.members.size() - input.leaver_count);
+    const auto members =
+        std::span(input.members).first(input.members.size() - input.draining_node_count);
     if (std::ranges::none_of(members, is_too_small, &wire::MemberId::node_id)) return false;
     state_.set_min_capacity_bytes(min_capacity_bytes);
     schedule_recovery({});
@@ -193,7 +196,7 @@ bool JobDriver::reject_small_members(const RecoveryInput& input) {
   for (const auto& [node_id, reply] : input.replies) {
     if (is_too_small(node_id) || !host_.is_node_ready(node_id)) continue;
     if (!reply.is_leaving()) {
-      apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+      apply_response({.retry_delay = kDriverChangeDelay, .hands_over = true});
       return true;
     }
     (reply.is_stopping() ? has_stopping_large_node : has_large_node) = true;
@@ -233,12 +236,12 @@ bool JobDriver::wait_for_larger_node(const RecoveryInput& input, bool is_larger_
 
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
-  selection.members.insert(selection.members.end(), selection.leavers.begin(),
-                           selection.leavers.end());
+  selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
+                           selection.draining_nodes.end());
   RecoveryInput input{
       .replies = std::move(selection.replies),
       .members = std::move(selection.members),
-      .leaver_count = selection.leavers.size(),
+      .draining_node_count = selection.draining_nodes.size(),
       .known_counters = state_.counters(),
       .earlier_driver_count = request_.earlier_driver_count -
                               std::min(request_.idle_driver_count, request_.earlier_driver_count),
@@ -282,7 +285,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
 
   wire::SearchState& state = *plan.join->mutable_state();
   state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
-  state.set_thread_count(node_.get_resources().memory.worker_count);
+  state.set_thread_count(node_.get_resources().memory.thread_count);
   if (!solution_keys_.empty())
     state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
   if (failure_policy_.take_mismatch()) {
@@ -311,7 +314,7 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   state.set_representation_kind(static_cast<std::uint32_t>(representation_));
   *state.mutable_counters() = state_.counters();
   state.set_peak_memory_bytes(state_.peak_memory_bytes());
-  state.set_thread_count(node_.get_resources().memory.worker_count);
+  state.set_thread_count(node_.get_resources().memory.thread_count);
   wire::MemberId& own_id = *state.add_members();
   own_id.set_node_id(environment_.node_id);
   own_id.set_boot_id(environment_.boot_id);

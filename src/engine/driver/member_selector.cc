@@ -132,7 +132,7 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
                          invitation.unusable_ids.contains(node_id) ||
                          (invitation.requires_entries && reply.entries().empty()));
     if (leaves && !reply.entries().empty())
-      invitation.selection.leavers.push_back(get_member_id(node_id));
+      invitation.selection.draining_nodes.push_back(get_member_id(node_id));
     if (!leaves) member_capacity_bytes_ = std::min(member_capacity_bytes_, reply.capacity_bytes());
     return leaves;
   });

@@ -15,9 +15,10 @@ namespace neroli {
 // The outcome of an invitation.
 struct MemberSelection {
   std::vector<wire::MemberId> members;  // The new ones, in slot order.
-  std::vector<wire::MemberId> leavers;  // Further nodes, which only hand their log entries over.
-  InviteReplies replies;                // Also those of nodes that are not members.
-  std::set<NodeId> unreachable_ids;     // The link check excluded these for a link to the driver.
+  std::vector<wire::MemberId>
+      draining_nodes;                // Further nodes, which only hand their log entries over.
+  InviteReplies replies;             // Also those of nodes that are not members.
+  std::set<NodeId> unreachable_ids;  // The link check excluded these for a link to the driver.
 };
 
 // Invites the nodes of one attempt, on its driver. After link failures, it has the invited nodes

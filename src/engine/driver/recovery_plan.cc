@@ -54,7 +54,7 @@ void choose_widths(const wire::SearchState& state, bool has_machines, const Node
   const std::uint64_t useful_width =
       find_fastest_width({.frontier_size = get_frontier_size(state),
                           .member_count = plan.member_count(),
-                          .thread_count = static_cast<std::uint32_t>(node.memory.worker_count)},
+                          .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)},
                          node.tuning);
   const bool uses_all = useful_width == plan.member_count() &&
                         plan.member_count() <= 2 * state.width() &&
@@ -69,7 +69,7 @@ void choose_widths(const wire::SearchState& state, bool has_machines, const Node
   const PartitionPlanInput lost{
       .frontier_size = replay.replayed_load / kLoadPerPosition / plan.steps_size(),
       .member_count = plan.resume_width(),
-      .thread_count = static_cast<std::uint32_t>(node.memory.worker_count)};
+      .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)};
   plan.set_replay_width(moves_snapshots ? plan.resume_width()
                                         : find_fastest_width(lost, node.tuning));
 }
@@ -99,7 +99,7 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
                          const NodeResources& node, RecoveryPlan& plan) {
   wire::SearchState& state = *plan.join->mutable_state();
   state.clear_saves_snapshot();
-  bool is_due = input.leaver_count > 0;
+  bool is_due = input.draining_node_count > 0;
   if (!plan.is_handover) {
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
@@ -220,7 +220,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   plan.counters = recover_counters(input.replies, input.known_counters, 0);
   for (const wire::SearchState* state : list_states(input)) {
     std::optional<PlannedReplay> replay =
-        plan_replay(*state, listings, listings.size() - input.leaver_count,
+        plan_replay(*state, listings, listings.size() - input.draining_node_count,
                     !input.is_solution_known && state->solution_keys().empty());
     const std::uint64_t attempt_count =
         get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);

@@ -15,7 +15,7 @@ using InviteReplies = std::map<NodeId, wire::InviteReply>;
 struct RecoveryInput {
   InviteReplies replies;
   std::vector<wire::MemberId> members;  // By slot.
-  std::size_t leaver_count = 0;         // The last members only hand their entries over.
+  std::size_t draining_node_count = 0;  // The last members only hand their entries over.
   SumList known_counters = {};
   std::uint32_t earlier_driver_count = 0;  // Without those that have not searched the job.
   bool has_started = true;                 // This driver has started or resumed the search before.

@@ -27,7 +27,7 @@ TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchS
   const NodeResources& node = context.node;
   const std::uint64_t successors_per_thread = get_sum(state.counters(), kSuccessorCounter) /
                                               std::max(state.members_size(), 1) /
-                                              node.memory.worker_count;
+                                              node.memory.thread_count;
   return {
       .max_bytes = node.memory.trace_bytes,
       .max_successor_count = std::max(node.tuning.min_trace_successor_limit, successors_per_thread),
@@ -39,7 +39,7 @@ TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchS
 
 }  // namespace
 
-// Belongs to a worker while advance_trace runs, and otherwise to the event thread.
+// Belongs to a thread while advance_trace runs, and otherwise to the event thread.
 struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
       : puzzle(context.prepared),
@@ -192,7 +192,7 @@ void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_coun
   } else if (!answer_.representation_error().empty()) {
     handle_representation_error_(answer_.representation_error());
   } else if (silent_ids_.empty()) {
-    // A node counts its own read errors, so they must not make the driver resign.
+    // A node counts its own read errors, so they must not cause a driver change.
     report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id,
                    answer_.read_error().empty() ? kLostTraceEntryReason : answer_.read_error());
   } else if (retry_count < kMaxRetryCount) {

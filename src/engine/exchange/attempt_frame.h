@@ -9,8 +9,9 @@
 namespace neroli {
 
 enum class FrameKind : std::uint32_t {
-  kParcels,
-  kEndMarker,  // Parcels, then a RoundSummary. The sender's last frame of its round on this link.
+  kRoutedRuns,
+  kEndMarker,  // Routed runs, then a RoundSummary. The sender's last frame of its round on this
+               // link.
   kJoin,
   kCredit,
   // The remaining kinds have no sequence number, and are not acknowledged.
@@ -28,7 +29,7 @@ struct FrameTrailer {
   std::uint64_t delivered_count = 0;  // The same, by any route.
   std::uint64_t credit_limit = 0;     // The payload bytes that the receiver may send in total.
   std::uint64_t round = 0;
-  std::uint64_t parcel_bytes =
+  std::uint64_t routed_run_bytes =
       0;  // Those of the round on this link, up to and including this frame.
   FrameKind kind = FrameKind::kCredit;
   std::uint32_t summary_size = 0;

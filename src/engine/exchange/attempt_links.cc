@@ -16,7 +16,7 @@ constexpr Duration kMaxExtraSilence = std::chrono::seconds(10);
 constexpr int kChecksPerDeliveryTimeout = 5;
 
 bool needs_credit(FrameKind kind) {
-  return kind == FrameKind::kParcels || kind == FrameKind::kEndMarker;
+  return kind == FrameKind::kRoutedRuns || kind == FrameKind::kEndMarker;
 }
 
 Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }

@@ -29,7 +29,7 @@ class AttemptLinks {
 
   void add_peer(const wire::MemberId& peer);
 
-  // kParcels and kEndMarker frames wait, in order, for credit; the others leave at once.
+  // kRoutedRuns and kEndMarker frames wait, in order, for credit; the others leave at once.
   void send_frame(NodeId peer, Frame frame);
   struct Receipt {
     bool is_new = false;  // The frame is the next one of its link, and has not arrived before.

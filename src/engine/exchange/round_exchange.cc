@@ -11,13 +11,13 @@ namespace neroli {
 
 RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
                              const wire::SearchState& state, ExchangeGrid grid, Slot slot,
-                             ParcelHandler handle_parcel)
+                             RoutedRunHandler handle_routed_run)
     : links_(links),
       node_(node),
       round_(state.round()),
       grid_(std::move(grid)),
       slot_(slot),
-      handle_parcel_(std::move(handle_parcel)) {
+      handle_routed_run_(std::move(handle_routed_run)) {
   if (grid_.get_stage_count() > 1) record_probe("engine.multistage_round");
   for (std::size_t stage = 0; stage < grid_.get_stage_count(); ++stage) {
     missing_marker_counts_.push_back(0);
@@ -43,31 +43,31 @@ RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slo
   return peer;
 }
 
-void RoundExchange::send_parcels(Slot destination, std::string_view parcels) {
+void RoundExchange::send_routed_runs(Slot destination, std::string_view routed_runs) {
   Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
-  const auto append_parcels = [&](std::string_view bytes) {
+  const auto append_routed_runs = [&](std::string_view bytes) {
     // The trailers of encode_frame would otherwise reallocate the frame.
-    peer.unsent_parcels.reserve(peer.unsent_parcels.size() + bytes.size() + sizeof(FrameTrailer) +
-                                sizeof(SearchMessageType));
-    peer.unsent_parcels += bytes;
-    peer.sent_parcel_bytes += bytes.size();
-    if (peer.unsent_parcels.size() >= node_.memory.frame_size)
-      send_frame(peer, FrameKind::kParcels, 0);
+    peer.unsent_routed_runs.reserve(peer.unsent_routed_runs.size() + bytes.size() +
+                                    sizeof(FrameTrailer) + sizeof(SearchMessageType));
+    peer.unsent_routed_runs += bytes;
+    peer.sent_routed_run_bytes += bytes.size();
+    if (peer.unsent_routed_runs.size() >= node_.memory.frame_size)
+      send_frame(peer, FrameKind::kRoutedRuns, 0);
   };
   // Each record fits in a message, but several may not.
   static_assert(kMaxSearchRecordBytes + (2 << 20) < kMaxMessageSize);
-  if (parcels.size() <= kMaxSearchRecordBytes) return append_parcels(parcels);
-  visit_parcels(parcels, [&](const ParcelTrailer& trailer, std::string_view run) {
-    append_parcels({run.data(), run.size() + sizeof(trailer)});
+  if (routed_runs.size() <= kMaxSearchRecordBytes) return append_routed_runs(routed_runs);
+  visit_routed_runs(routed_runs, [&](const RoutedRunTrailer& trailer, std::string_view run) {
+    append_routed_runs({run.data(), run.size() + sizeof(trailer)});
   });
 }
 
 void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size) {
   const FrameTrailer trailer{.round = round_,
-                             .parcel_bytes = peer.sent_parcel_bytes,
+                             .routed_run_bytes = peer.sent_routed_run_bytes,
                              .kind = kind,
                              .summary_size = static_cast<std::uint32_t>(summary_size)};
-  links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_parcels, {})});
+  links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
 
 void RoundExchange::send_report(wire::RoundSummary report) {
@@ -95,15 +95,15 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
 
   std::string_view payload = frame.payload;
   const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);
-  // The digests would reveal a missing parcel only after the input has become a snapshot.
-  peer.received_parcel_bytes += payload.size();
-  if (peer.received_parcel_bytes != frame.trailer.parcel_bytes) {
-    record_probe("engine.missing_parcel");
-    throw CorruptDataError(fmt::format("round={}: {} of {} parcel bytes of node {} have arrived",
-                                       round_, peer.received_parcel_bytes,
-                                       frame.trailer.parcel_bytes, sender));
+  // The digests would reveal a missing routed run only after the input has become a snapshot.
+  peer.received_routed_run_bytes += payload.size();
+  if (peer.received_routed_run_bytes != frame.trailer.routed_run_bytes) {
+    record_probe("engine.missing_routed_run");
+    throw CorruptDataError(
+        fmt::format("round={}: {} of {} routed run bytes of node {} have arrived", round_,
+                    peer.received_routed_run_bytes, frame.trailer.routed_run_bytes, sender));
   }
-  visit_parcels(payload, [&](const ParcelTrailer& trailer, std::string_view run) {
+  visit_routed_runs(payload, [&](const RoutedRunTrailer& trailer, std::string_view run) {
     const Slot destination = trailer.destination;
     const bool is_routable = destination == slot_ ||
                              (destination < grid_.get_width() &&
@@ -113,9 +113,9 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
                                          sender, destination, trailer.role));
     }
     if (destination == slot_) {
-      unpack_parcel(trailer, run, handle_parcel_);
+      unpack_routed_run(trailer, run, handle_routed_run_);
     } else {
-      send_parcels(destination, {run.data(), run.size() + sizeof(trailer)});
+      send_routed_runs(destination, {run.data(), run.size() + sizeof(trailer)});
     }
   });
   if (frame.trailer.kind == FrameKind::kEndMarker) {
@@ -147,7 +147,7 @@ std::optional<wire::RoundSummary> RoundExchange::advance_stages() {
       const std::string summary = summary_->SerializeAsString();
       for (auto& [slot, peer] : peers_) {
         if (peer.stage != stage_ || !peer.is_receiver) continue;
-        peer.unsent_parcels += summary;
+        peer.unsent_routed_runs += summary;
         send_frame(peer, FrameKind::kEndMarker, summary.size());
       }
     }

@@ -14,26 +14,27 @@
 
 namespace neroli {
 
-// One member's part in the exchange of one round. It routes parcels over the grid, detects the end
-// of the round, and merges all members' reports, with one end marker per link.
+// One member's part in the exchange of one round. It routes routed runs over the grid, detects the
+// end of the round, and merges all members' reports, with one end marker per link.
 //
 // The member sends its markers of stage s once its own work is done and it has every marker of the
-// earlier stages, because only those stages bring parcels that it must relay in stage s. With the
-// markers of the last stage, every parcel for it has arrived, and it has every member's report.
+// earlier stages, because only those stages bring routed runs that it must relay in stage s. With
+// the markers of the last stage, every routed run for it has arrived, and it has every member's
+// report.
 class RoundExchange {
  public:
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
-                ExchangeGrid grid, Slot slot, ParcelHandler handle_parcel);
+                ExchangeGrid grid, Slot slot, RoutedRunHandler handle_routed_run);
 
   // Precondition: send_report has not been called.
-  void send_parcels(Slot destination, std::string_view parcels);
+  void send_routed_runs(Slot destination, std::string_view routed_runs);
   // Adds the delay of this member's links to `report`.
   void send_report(wire::RoundSummary report);
 
-  // Takes a kParcels or kEndMarker frame of this round. Throws CorruptDataError.
+  // Takes a kRoutedRuns or kEndMarker frame of this round. Throws CorruptDataError.
   void receive_frame(NodeId sender, const Frame& frame);
 
-  // Returns credit for received frames, to the stages whose relayed parcels are leaving.
+  // Returns credit for received frames, to the stages whose relayed routed runs are leaving.
   void grant_credits();
 
   // Sends the markers that are due. Returns the merged reports, identical on all members, once the
@@ -45,9 +46,9 @@ class RoundExchange {
     NodeId node_id = 0;
     std::size_t stage = 0;
     bool is_receiver = false;
-    std::string unsent_parcels;
-    std::uint64_t sent_parcel_bytes = 0;
-    std::uint64_t received_parcel_bytes = 0;
+    std::string unsent_routed_runs;
+    std::uint64_t sent_routed_run_bytes = 0;
+    std::uint64_t received_routed_run_bytes = 0;
     std::uint64_t uncredited_bytes = 0;
     std::optional<wire::RoundSummary> summary;
   };
@@ -60,7 +61,7 @@ class RoundExchange {
   std::uint64_t round_;
   ExchangeGrid grid_;
   Slot slot_;
-  ParcelHandler handle_parcel_;
+  RoutedRunHandler handle_routed_run_;
   std::map<Slot, Peer> peers_;
   std::map<NodeId, Slot> slots_by_node_;
   std::vector<std::size_t> missing_marker_counts_;  // By stage.

@@ -10,7 +10,7 @@
 namespace neroli {
 namespace {
 
-TEST(RoundExchangeTest, DividesParcelsThatExceedOneMessage) {
+TEST(RoundExchangeTest, DividesRoutedRunsThatExceedOneMessage) {
   constexpr std::uint32_t kContentSize = 40 << 20;
   simulation::Simulator simulator{{.node_count = 2}, [](Environment&) { return nullptr; }};
   NodeResources node;
@@ -18,16 +18,16 @@ TEST(RoundExchangeTest, DividesParcelsThatExceedOneMessage) {
   AttemptLinks links(simulator.get_environment(0), node, 1, std::make_shared<JobCounters>(),
                      [](const wire::Failure&) {});
   wire::SearchState state;
-  std::string parcels;
+  std::string routed_runs;
   for (const NodeId node_id : {0, 1}) {
     state.add_members()->set_node_id(node_id);
-    parcels.append(kContentSize, 'a');
-    append_trailer(parcels, ParcelTrailer{.size = kContentSize, .destination = 1});
+    routed_runs.append(kContentSize, 'a');
+    append_trailer(routed_runs, RoutedRunTrailer{.size = kContentSize, .destination = 1});
   }
   RoundExchange exchange(links, node, state, ExchangeGrid({2}, 2), 0, nullptr);
-  exchange.send_parcels(1, parcels);
+  exchange.send_routed_runs(1, routed_runs);
   // The first frame has left, and the second waits for credit.
-  EXPECT_EQ(links.get_queued_bytes(), parcels.size() / 2);
+  EXPECT_EQ(links.get_queued_bytes(), routed_runs.size() / 2);
 }
 
 }  // namespace

@@ -15,11 +15,11 @@ EntryWriter::EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> 
   entry_.content.file = std::move(file);
 }
 
-void EntryWriter::add_parcels(Slot destination, std::string parcels) {
+void EntryWriter::add_routed_runs(Slot destination, std::string routed_runs) {
   has_overflowed_ |= *budget_ < 0;
   if (has_overflowed_) return;
-  batch_bytes_ += std::ssize(parcels);
-  batch_.emplace(destination, std::move(parcels));
+  batch_bytes_ += std::ssize(routed_runs);
+  batch_.emplace(destination, std::move(routed_runs));
   if (std::cmp_greater_equal(batch_bytes_, batch_size_)) submit_batch([] {}, [] {});
 }
 
@@ -64,7 +64,7 @@ void EntryWriter::submit_batch(std::function<void()> write, std::function<void()
       [this, byte_count, batch = std::exchange(batch_, {}), write = std::move(write)]() mutable {
         if (has_failed_) return;
         const auto failure = capture_failure([&] {
-          write_parcels(std::move(batch), byte_count);
+          write_routed_runs(std::move(batch), byte_count);
           write();
         });
         if (!failure) return;
@@ -78,16 +78,16 @@ void EntryWriter::submit_batch(std::function<void()> write, std::function<void()
       });
 }
 
-void EntryWriter::write_parcels(ParcelBatch batch, std::size_t byte_count) {
+void EntryWriter::write_routed_runs(RoutedRunBatch batch, std::size_t byte_count) {
   std::string buffer = SegmentFile::create_buffer();
   buffer.reserve(buffer.size() + byte_count);
   std::vector<LogBlock> blocks;
-  for (const auto& [destination, parcels] : std::exchange(batch, {})) {
+  for (const auto& [destination, routed_runs] : std::exchange(batch, {})) {
     if (blocks.empty() || blocks.back().destination != destination) {
       blocks.push_back({.destination = destination, .offset = buffer.size()});
     }
-    buffer += parcels;
-    blocks.back().size += parcels.size();
+    buffer += routed_runs;
+    blocks.back().size += routed_runs.size();
   }
   append_blocks(std::move(buffer), std::move(blocks));
 }

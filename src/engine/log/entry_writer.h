@@ -26,26 +26,26 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> file, QueueBudget budget,
               std::size_t batch_size);
 
-  // Collects the parcels of one destination in few blocks, which a replay can read alone.
-  void add_parcels(Slot destination, std::string parcels);
+  // Collects the routed runs of one destination in few blocks, which a replay can read alone.
+  void add_routed_runs(Slot destination, std::string routed_runs);
 
-  // Writes the added parcels, the runs of `entry` and its header. Gives up if `entry` is destroyed
-  // before its runs are written. Call it at most once.
+  // Writes the added routed runs, the runs of `entry` and its header. Gives up if `entry` is
+  // destroyed before its runs are written. Call it at most once.
   void finish_entry(const EntryPointer& entry, Completion completion);
 
  private:
-  using ParcelBatch = std::multimap<Slot, std::string>;
+  using RoutedRunBatch = std::multimap<Slot, std::string>;
 
   // Writes batch_ and runs `write` on the file thread, unless a write has failed.
   void submit_batch(std::function<void()> write, std::function<void()> completion);
   void write_next_part();
-  void write_parcels(ParcelBatch batch, std::size_t byte_count);
+  void write_routed_runs(RoutedRunBatch batch, std::size_t byte_count);
   void append_blocks(std::string buffer, std::vector<LogBlock> blocks);
 
   Environment& environment_;
   QueueBudget budget_;
   std::size_t batch_size_;
-  ParcelBatch batch_;
+  RoutedRunBatch batch_;
   std::int64_t batch_bytes_ = 0;
   bool has_overflowed_ = false;
   std::weak_ptr<const LogEntry> source_;

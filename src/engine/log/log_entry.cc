@@ -40,7 +40,7 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
       if (is_selected(run->get_bounds())) visitor(role, *run->load_run());
     }
   }
-  const ParcelHandler visit_run = [&](const ParcelTrailer& trailer, std::string_view bytes) {
+  const RoutedRunHandler visit_run = [&](const RoutedRunTrailer& trailer, std::string_view bytes) {
     const Run run = parse_run(bytes);
     if (is_selected({run.chunks.front().first_prefix, run.chunks.back().last_prefix})) {
       visitor(kRunRoles.at(trailer.role), run);
@@ -48,10 +48,10 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
   };
   for (const LogBlock& block : content.blocks) {
     if (!is_selected(block.bounds)) continue;
-    visit_parcels(content.file->read_block(block),
-                  [&](const ParcelTrailer& trailer, std::string_view bytes) {
-                    unpack_parcel(trailer, bytes, visit_run);
-                  });
+    visit_routed_runs(content.file->read_block(block),
+                      [&](const RoutedRunTrailer& trailer, std::string_view bytes) {
+                        unpack_routed_run(trailer, bytes, visit_run);
+                      });
   }
 }
 
@@ -64,7 +64,7 @@ EncodedBlocks encode_blocks(const EntryContent& content) {
     if (blocks.empty() || blocks.back().size >= kMinRunBlockSize) {
       blocks.push_back({.bounds = {kMaxPrefix, 0}, .offset = buffer.size()});
     }
-    append_parcel(run, role, 0, kNextRoundTag, buffer);
+    append_routed_run(run, role, 0, kNextRoundTag, buffer);
     LogBlock& block = blocks.back();
     block.size = buffer.size() - block.offset;
     block.bounds = {std::min(block.bounds.first, run.chunks.front().first_prefix),

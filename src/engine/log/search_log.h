@@ -34,7 +34,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // entry stays in memory until the next write, so that small jobs create no file.
   void save_entry(LogEntry entry, bool may_defer = false);
 
-  // Returns the writer for the parcels of one round. The entry exists once finish_output has
+  // Returns the writer for the routed runs of one round. The entry exists once finish_output has
   // written it.
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);

@@ -17,9 +17,9 @@ namespace neroli {
 // Also covers the run format.
 inline constexpr std::uint32_t kLogFormatVersion = 4;
 
-// The location of consecutive parcels in a segment file.
+// The location of consecutive routed runs in a segment file.
 struct LogBlock {
-  PrefixInterval bounds = {};  // Of the parcels' prefixes.
+  PrefixInterval bounds = {};  // Of the routed runs' prefixes.
   std::uint64_t destination = 0;
   std::uint64_t offset = 0;
   std::uint32_t size = 0;

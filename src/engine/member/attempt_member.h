@@ -108,7 +108,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     kIdle,        // Until a join arrives.
     kPaused,      // Until resume.
     kReady,       // Until the lookahead's running tasks have ended.
-    kPlanning,    // A worker has the table, to plan the round or to run single-task rounds.
+    kPlanning,    // A thread has the table, to plan the round or to run single-task rounds.
     kExecuting,   // Until the round's tasks have ended.
     kExchanging,  // Until all reports have arrived. The lookahead runs meanwhile.
     kFailed,
@@ -163,8 +163,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
                    std::function<void(TaskRun&)> handle_result);
   void remove_failed_input(const RoundTask& task, const wire::Failure& failure);
-  void send_parcels(TaskResult& result);
-  void receive_parcel(const ParcelTrailer& trailer, std::string_view content);
+  void send_routed_runs(TaskResult& result);
+  void receive_routed_run(const RoutedRunTrailer& trailer, std::string_view content);
   void send_report();
   void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();
@@ -197,7 +197,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::size_t running_work_count_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t progress_ = 0;
-  Duration lookahead_time_{};  // Of all workers, since the last report.
+  Duration lookahead_time_{};  // Of all threads, since the last report.
   TimePoint round_end_time_;
   TimePoint activity_time_;
 };

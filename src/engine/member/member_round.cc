@@ -1,4 +1,4 @@
-// The tasks and the parcels of an AttemptMember's round.
+// The tasks and the routed runs of an AttemptMember's round.
 
 #include <utility>
 
@@ -16,7 +16,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   round.log = std::make_unique<RoundLog>(log_, node_.memory, table.get_slot(), round.plan);
   round.exchange =
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
-                                      std::bind_front(&AttemptMember::receive_parcel, this));
+                                      std::bind_front(&AttemptMember::receive_routed_run, this));
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_trace_entries();
 }
@@ -27,8 +27,9 @@ void AttemptMember::hand_over_trace_entries() {
   const int member_count = replay_->get_member_count();
   if (std::cmp_less(slot, member_count)) return;
   const Slot holder = slot % member_count;
-  round_->exchange->send_parcels(holder, round_->log->hand_over_trace_entries(
-                                             replay_->get_state(), replay_->get_plan(), holder));
+  round_->exchange->send_routed_runs(
+      holder,
+      round_->log->hand_over_trace_entries(replay_->get_state(), replay_->get_plan(), holder));
 }
 
 void AttemptMember::advance_round() {
@@ -54,10 +55,10 @@ void AttemptMember::read_frames() {
 }
 
 void AttemptMember::start_tasks() {
-  // A few queued tasks keep the workers busy while this thread handles a completion.
-  const std::size_t worker_count = node_.memory.worker_count;
-  const bool has_idle_threads = worker_count < environment_.compute_executor->get_thread_count();
-  const std::size_t max_task_count = worker_count + (has_idle_threads ? 0 : (worker_count + 1) / 2);
+  // A few queued tasks keep the threads busy while this thread handles a completion.
+  const std::size_t thread_count = node_.memory.thread_count;
+  const bool has_idle_threads = thread_count < environment_.compute_executor->get_thread_count();
+  const std::size_t max_task_count = thread_count + (has_idle_threads ? 0 : (thread_count + 1) / 2);
   Round& round = *round_;
   while (round.started_task_count < round.plan.tasks.size() &&
          running_work_count_ < max_task_count &&
@@ -71,7 +72,7 @@ void AttemptMember::start_tasks() {
                   get_table()->add_result(run.result);
                   for (MigrationTask& task : run.result.deferred_tasks)
                     round_->plan.tasks.emplace_back(std::move(task));
-                  send_parcels(run.result);
+                  send_routed_runs(run.result);
                 });
   }
 }
@@ -79,7 +80,7 @@ void AttemptMember::start_tasks() {
 void AttemptMember::start_lookahead_tasks() {
   RoundPlan& plan = round_->lookahead_plan;
   while (round_->started_lookahead_count < plan.tasks.size() &&
-         running_work_count_ < node_.memory.worker_count) {
+         running_work_count_ < node_.memory.thread_count) {
     submit_task(plan.input, std::move(plan.tasks[round_->started_lookahead_count++]),
                 [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
                   lookahead_time_ +=
@@ -96,7 +97,7 @@ void AttemptMember::submit_work(
   const Clock& clock = *environment_.clock;
   counters_.thread_wait_time->record_submission(clock.get_time());
   const auto failure = std::make_shared<std::optional<wire::Failure>>();
-  // The worker drops what `work` holds, which can be the last reference to a puzzle's tables.
+  // The thread drops what `work` holds, which can be the last reference to a puzzle's tables.
   auto run_work = [failure, work = std::move(work), node_id = node_.node_id,
                    wait_time = counters_.thread_wait_time, &clock]() mutable {
     wait_time->record_start(clock.get_time());
@@ -156,18 +157,18 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
   if (!entry && is_read_error(failure.detail())) log_.remove_spilled_snapshots();
 }
 
-void AttemptMember::send_parcels(TaskResult& result) {
-  for (auto& [destination, parcels] : result.parcels) {
-    if (destination != kNoOwner) round_->exchange->send_parcels(destination, parcels);
+void AttemptMember::send_routed_runs(TaskResult& result) {
+  for (auto& [destination, routed_runs] : result.routed_runs) {
+    if (destination != kNoOwner) round_->exchange->send_routed_runs(destination, routed_runs);
     if (result.tag == kNextRoundTag) {
-      round_->log->add_output(destination, std::move(parcels));
+      round_->log->add_output(destination, std::move(routed_runs));
     } else {
-      add_sum(counters_.pending, kCopiedByteCounter, parcels.size());
+      add_sum(counters_.pending, kCopiedByteCounter, routed_runs.size());
     }
   }
 }
 
-void AttemptMember::receive_parcel(const ParcelTrailer& trailer, std::string_view content) {
+void AttemptMember::receive_routed_run(const RoutedRunTrailer& trailer, std::string_view content) {
   if (trailer.role == kHeaderRole) {
     round_->log->get_received_copy(trailer.tag).header =
         parse_engine_message<wire::EntryHeader>(content);
@@ -205,7 +206,7 @@ void AttemptMember::send_report() {
   phase_ = Phase::kExchanging;
   RoundTable& table = *get_table();
   table.complete_report(environment_.clock->get_time() - round_->start_time,
-                        std::exchange(lookahead_time_, {}) / node_.memory.worker_count,
+                        std::exchange(lookahead_time_, {}) / node_.memory.thread_count,
                         counters_.speed);
   if (table_) {
     merge_summary(table.get_report(), collect_node_report());

@@ -15,35 +15,36 @@ RoundLog::RoundLog(SearchLog& log, const MemoryPlan& memory, Slot slot, RoundPla
       output_writer_(plan.output_header ? log.begin_output() : nullptr) {}
 
 std::string RoundLog::copy_entry(const EntryPointer& entry, Slot destination) {
-  const ParcelTag tag = (slot_ + 1) * kFirstCopyTag + copy_count_++;
+  const RoutedRunTag tag = (slot_ + 1) * kFirstCopyTag + copy_count_++;
   add_transfer_tasks({.content = entry->content,
                       .owners = std::make_shared<PartitionMap>(PartitionMap{{0}, {destination}}),
                       .entry = entry,
                       .tag = tag},
                      memory_, plan_.tasks);
-  std::string parcel = entry->header.SerializeAsString();
-  append_trailer(parcel, ParcelTrailer{static_cast<std::uint32_t>(parcel.size()),
-                                       static_cast<std::uint16_t>(destination), kHeaderRole, tag});
-  return parcel;
+  std::string routed_run = entry->header.SerializeAsString();
+  append_trailer(routed_run,
+                 RoutedRunTrailer{static_cast<std::uint32_t>(routed_run.size()),
+                                  static_cast<std::uint16_t>(destination), kHeaderRole, tag});
+  return routed_run;
 }
 
 std::string RoundLog::hand_over_trace_entries(const wire::SearchState& state,
                                               const wire::ReplayPlan& plan, Slot destination) {
-  std::string parcels;
+  std::string routed_runs;
   for (const wire::TraceHandover& handover : plan.trace_handovers()) {
     const IntervalSet intervals = IntervalDeltaCoder().decode_next(handover.intervals());
     for (const EntryPointer& entry :
          log_.list_trace_entries(get_history_id(state, handover.step()), handover.step())) {
       if (!have_overlap(decode_intervals(entry->header.covered()), intervals)) continue;
       record_probe("engine.hand_over_trace_entry");
-      parcels += copy_entry(entry, destination);
+      routed_runs += copy_entry(entry, destination);
     }
   }
-  return parcels;
+  return routed_runs;
 }
 
-void RoundLog::add_output(Slot destination, std::string parcels) {
-  if (output_writer_) output_writer_->add_parcels(destination, std::move(parcels));
+void RoundLog::add_output(Slot destination, std::string routed_runs) {
+  if (output_writer_) output_writer_->add_routed_runs(destination, std::move(routed_runs));
 }
 
 void RoundLog::publish_entries(const wire::SearchState& state) {

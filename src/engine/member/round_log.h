@@ -18,14 +18,14 @@ class RoundLog {
   RoundLog(SearchLog& log, const MemoryPlan& memory, Slot slot, RoundPlan& plan);
 
   // Adds tasks that copy the trace entries that, by the listings, no staying member holds, and
-  // returns the parcels that precede them. A record of earlier copies would also count those that
-  // their receiver has lost.
+  // returns the routed runs that precede them. A record of earlier copies would also count those
+  // that their receiver has lost.
   [[nodiscard]] std::string hand_over_trace_entries(const wire::SearchState& state,
                                                     const wire::ReplayPlan& plan, Slot destination);
 
-  void add_output(Slot destination, std::string parcels);
-  // Returns the copy that the parcels of `tag` belong to.
-  LogEntry& get_received_copy(ParcelTag tag) { return received_copies_[tag]; }
+  void add_output(Slot destination, std::string routed_runs);
+  // Returns the copy that the routed runs of `tag` belong to.
+  LogEntry& get_received_copy(RoutedRunTag tag) { return received_copies_[tag]; }
 
   void publish_entries(const wire::SearchState& state);
 
@@ -37,8 +37,8 @@ class RoundLog {
   Slot slot_;
   RoundPlan& plan_;
   std::shared_ptr<EntryWriter> output_writer_;
-  ParcelTag copy_count_ = 0;
-  std::map<ParcelTag, LogEntry> received_copies_;
+  RoutedRunTag copy_count_ = 0;
+  std::map<RoutedRunTag, LogEntry> received_copies_;
 };
 
 }  // namespace neroli

@@ -148,7 +148,7 @@ TEST_F(SearchNodeTest, AllJobsShareOneLogQueueBudget) {
   const auto write_output = [&](int job_index) {
     SearchLog& log = *get_job(job_index).log;
     const std::shared_ptr<EntryWriter> writer = log.begin_output();
-    writer->add_parcels(1, std::string(budget_bytes + 1, 'x'));
+    writer->add_routed_runs(1, std::string(budget_bytes + 1, 'x'));
     wire::EntryHeader header;
     header.set_kind(wire::ENTRY_KIND_OUTPUT);
     log.finish_output(*writer, header);

@@ -91,8 +91,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   }
   summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
-  summary.mutable_worker_speeds()->MergeFrom(later.worker_speeds());
-  summary.mutable_worker_counts()->MergeFrom(later.worker_counts());
+  summary.mutable_thread_speeds()->MergeFrom(later.thread_speeds());
+  summary.mutable_thread_counts()->MergeFrom(later.thread_counts());
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());

@@ -12,55 +12,58 @@
 
 namespace neroli {
 
-// The owner of the prefixes that a replay leaves out. Parcels for it are logged, but not sent.
+// The owner of the prefixes that a replay leaves out. Routed runs for it are logged, but not sent.
 inline constexpr Slot kNoOwner = 0xffff;
 
-// What a parcel is for. Tags between these two number the steps of a replay, from 1.
-using ParcelTag = std::uint32_t;
-inline constexpr ParcelTag kNextRoundTag = 0;
-inline constexpr ParcelTag kFirstCopyTag = 1U << 20;  // Each copied log entry has its own.
+// What a routed run is for. Tags between these two number the steps of a replay, from 1.
+using RoutedRunTag = std::uint32_t;
+inline constexpr RoutedRunTag kNextRoundTag = 0;
+inline constexpr RoutedRunTag kFirstCopyTag = 1U << 20;  // Each copied log entry has its own.
 
-// The role of a parcel that holds the EntryHeader of a copy instead of a run.
+// The role of a routed run that holds the EntryHeader of a copy instead of a run.
 inline constexpr std::uint16_t kHeaderRole = kRunRoles.size();
-// The role of a parcel that holds other parcels for its destination, as one Zstandard frame.
+// The role of a routed run that holds other routed runs for its destination, as one Zstandard
+// frame.
 inline constexpr std::uint16_t kCompressedRole = 0xffff;
 
-// A parcel is one serialized run on its way to another slot, followed by this trailer.
-struct ParcelTrailer {
+// A routed run is one serialized run on its way to another slot, followed by this trailer.
+struct RoutedRunTrailer {
   std::uint32_t size = 0;
   std::uint16_t destination = 0;
   std::uint16_t role = 0;
-  ParcelTag tag = kNextRoundTag;
+  RoutedRunTag tag = kNextRoundTag;
 };
 
-inline void append_parcel(const Run& run, RunRole role, Slot destination, ParcelTag tag,
-                          std::string& parcels) {
-  const std::size_t start = parcels.size();
-  serialize_run(run, parcels);
-  append_trailer(parcels, ParcelTrailer{static_cast<std::uint32_t>(parcels.size() - start),
-                                        static_cast<std::uint16_t>(destination), role, tag});
+inline void append_routed_run(const Run& run, RunRole role, Slot destination, RoutedRunTag tag,
+                              std::string& routed_runs) {
+  const std::size_t start = routed_runs.size();
+  serialize_run(run, routed_runs);
+  append_trailer(routed_runs,
+                 RoutedRunTrailer{static_cast<std::uint32_t>(routed_runs.size() - start),
+                                  static_cast<std::uint16_t>(destination), role, tag});
 }
 
-// Calls visit(trailer, content) for each parcel, the last one first. Throws CorruptDataError.
-void visit_parcels(std::string_view parcels, const auto& visit) {
-  while (!parcels.empty()) {
-    const auto trailer = take_trailer<ParcelTrailer>(parcels);
+// Calls visit(trailer, content) for each routed run, the last one first. Throws CorruptDataError.
+void visit_routed_runs(std::string_view routed_runs, const auto& visit) {
+  while (!routed_runs.empty()) {
+    const auto trailer = take_trailer<RoutedRunTrailer>(routed_runs);
     if (trailer.role != kCompressedRole &&
         trailer.role >= kRunRoles.size() + (trailer.tag >= kFirstCopyTag ? 1 : 0)) {
-      throw CorruptDataError(fmt::format("a parcel has role={}", trailer.role));
+      throw CorruptDataError(fmt::format("a routed run has role={}", trailer.role));
     }
-    visit(trailer, take_suffix(parcels, trailer.size));
+    visit(trailer, take_suffix(routed_runs, trailer.size));
   }
 }
 
-// Replaces `parcels` with one parcel in kCompressedRole, unless their size makes that useless.
-void compress_parcels(Slot destination, std::string& parcels);
+// Replaces `routed runs` with one routed run in kCompressedRole, unless their size makes that
+// useless.
+void compress_routed_runs(Slot destination, std::string& routed_runs);
 
-using ParcelHandler = std::function<void(const ParcelTrailer&, std::string_view content)>;
+using RoutedRunHandler = std::function<void(const RoutedRunTrailer&, std::string_view content)>;
 
-// Passes the parcel to `handle_parcel`, or those inside it if it has kCompressedRole. Throws
-// CorruptDataError.
-void unpack_parcel(const ParcelTrailer& trailer, std::string_view content,
-                   const ParcelHandler& handle_parcel);
+// Passes the routed run to `handle_routed_run`, or those inside it if it has kCompressedRole.
+// Throws CorruptDataError.
+void unpack_routed_run(const RoutedRunTrailer& trailer, std::string_view content,
+                       const RoutedRunHandler& handle_routed_run);
 
 }  // namespace neroli

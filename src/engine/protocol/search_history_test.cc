@@ -88,7 +88,7 @@ TEST(SearchHistoryTest, RecoveryIgnoresTheSnapshotOfAnotherPuzzleOrOtherOptions)
                         .job_digest = compute_job_digest(later_invite)};
     encode_listing({snapshot}, input.replies[0]);
     NodeResources node;
-    node.memory.worker_count = 1;
+    node.memory.thread_count = 1;
     return plan_recovery(input, node).join.has_value();
   };
   EXPECT_TRUE(can_resume(invite));

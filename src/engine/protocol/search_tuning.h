@@ -24,7 +24,7 @@ struct SearchTuning {
   std::uint64_t min_task_key_count = 24'000;
   std::uint64_t max_task_key_count = 2'000'000;
   // A member that waits for the end of a round runs ahead if it has this many accepted keys per
-  // worker (at least 1), in this many steps per worker.
+  // thread (at least 1), in this many steps per thread.
   std::uint64_t min_lookahead_key_count = 50'000;
   std::uint32_t lookahead_step_count = 3;
 
@@ -33,7 +33,7 @@ struct SearchTuning {
   // Ranges with tables move only at this interval of steps, so that their new owners build the
   // tables at the same time.
   std::uint32_t table_move_interval = 4;
-  // A worker's speed counts only up to this multiple of the median, because a lead over the others
+  // A thread's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 100;
   // Forecasts and offers are for segments of at most 1 / segments_per_member of a member's load.

@@ -120,7 +120,7 @@ RoundPlan ReplayTable::plan_round() {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
   input->slot = slot_;
-  input->compresses_parcels = state_.table_load() > 0;
+  input->compresses_routed_runs = state_.table_load() > 0;
   RoundPlan plan;
   plan.input = std::move(input);
   if (phase_ == Phase::kLoad) plan_load(plan);
@@ -213,12 +213,12 @@ void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, Transfer tra
   add_transfer_tasks(std::move(transfer), context_->node.memory, plan.tasks);
 }
 
-void ReplayTable::add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) {
+void ReplayTable::add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) {
   if (phase_ == Phase::kReplay) return step_table_->add_run(tag, role, std::move(run));
   const std::size_t step_count = input_runs_.size();
   if (tag == kNextRoundTag || tag > 2 * step_count) {
     throw CorruptDataError(
-        fmt::format("a parcel has tag={} in a replay of {} steps", tag, step_count));
+        fmt::format("a routed run has tag={} in a replay of {} steps", tag, step_count));
   }
   (tag <= step_count ? input_runs_ : loaded_runs_)[(tag - 1) % step_count][role].push_back(
       std::move(run));

@@ -42,7 +42,7 @@ class ReplayTable final : public RoundTable {
   }
   [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
   RoundPlan plan_round() override;
-  void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
+  void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
   void end_round(const wire::RoundSummary& summary) override;

@@ -15,7 +15,7 @@ constexpr std::uint64_t kUnsharedBytes = 40 * kMebibyte;
 // Executor::submit_short_work can add one task, whose input is small.
 constexpr std::uint64_t kMaxShortTaskBytes = 8 * kMebibyte;
 // A move generator's tables, the merges of candidates and the free pages of a thread's arena.
-constexpr std::uint64_t kWorkerOverheadBytes = 4 * kMebibyte;
+constexpr std::uint64_t kThreadOverheadBytes = 4 * kMebibyte;
 constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
@@ -28,7 +28,7 @@ MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes,
       std::clamp(usable_bytes / 8, 8 * kMebibyte, 256 * kMebibyte));
 }
 
-std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count) {
+std::size_t count_task_threads(std::uint64_t memory_limit_bytes, std::size_t thread_count) {
   return std::clamp<std::size_t>(1 + ((memory_limit_bytes - kUnsharedBytes) / (20 * kMebibyte)), 1,
                                  thread_count);
 }
@@ -41,12 +41,12 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   const std::uint64_t peer_count = std::min<std::uint64_t>(node_count, 64);
 
   MemoryPlan plan;
-  plan.worker_count = count_workers(memory_limit_bytes, thread_count);
-  // With many workers, their overhead would otherwise leave nothing for runs.
-  const std::uint64_t worker_share =
-      std::max((available / plan.worker_count) - (2 * kWorkerOverheadBytes), 12 * kMebibyte);
-  plan.scratch_bytes = std::min(worker_share / 4, 64 * kMebibyte);
-  plan.task_bytes = std::min(worker_share / 6, kMaxTaskBytes);
+  plan.thread_count = count_task_threads(memory_limit_bytes, thread_count);
+  // With many threads, their overhead would otherwise leave nothing for runs.
+  const std::uint64_t thread_share =
+      std::max((available / plan.thread_count) - (2 * kThreadOverheadBytes), 12 * kMebibyte);
+  plan.scratch_bytes = std::min(thread_share / 4, 64 * kMebibyte);
+  plan.task_bytes = std::min(thread_share / 6, kMaxTaskBytes);
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
@@ -57,18 +57,18 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.task_buffer_bytes =
       std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes));
 
-  const std::uint64_t bytes_per_worker =
-      plan.scratch_bytes + plan.task_bytes + kWorkerOverheadBytes;
-  const std::uint64_t worker_bytes =
-      plan.trace_bytes + (plan.worker_count * bytes_per_worker) +
+  const std::uint64_t bytes_per_thread =
+      plan.scratch_bytes + plan.task_bytes + kThreadOverheadBytes;
+  const std::uint64_t thread_bytes =
+      plan.trace_bytes + (plan.thread_count * bytes_per_thread) +
       std::min<std::uint64_t>(plan.scratch_bytes, kMaxShortTaskBytes);
   const std::uint64_t link_bytes =
       node_count == 1
           ? 0
           : ((peer_count - 1) * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes)) +
                 (2 * plan.queue_bytes) + plan.log_queue_bytes;
-  plan.total_bytes = worker_bytes + link_bytes;
-  plan.max_run_bytes = memory_limit_bytes - kProcessBytes - worker_bytes;
+  plan.total_bytes = thread_bytes + link_bytes;
+  plan.max_run_bytes = memory_limit_bytes - kProcessBytes - thread_bytes;
   return plan;
 }
 

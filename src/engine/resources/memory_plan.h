@@ -13,8 +13,8 @@ inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 // The sizes of the buffers that task planning and flow control bound. A node sets their sum aside,
 // so that a search can always advance. Its accountant grants the rest of the memory.
 struct MemoryPlan {
-  std::size_t worker_count = 1;         // Tasks of one search that run at once.
-  std::size_t scratch_bytes = 0;        // Per worker.
+  std::size_t thread_count = 1;         // Tasks of one search that run at once.
+  std::size_t scratch_bytes = 0;        // Per thread.
   std::uint64_t task_bytes = 0;         // The input and the output of one task.
   std::uint64_t task_buffer_bytes = 0;  // Either of the two.
   std::uint64_t trace_bytes = 0;        // The solution trace of one search.
@@ -25,11 +25,11 @@ struct MemoryPlan {
   std::uint64_t log_queue_bytes = 0;    // Sent bytes that wait to be logged.
   std::uint64_t total_bytes = 0;        // Of all buffers above.
   std::uint64_t max_run_bytes =
-      0;  // What the workers leave of the capacity. Received frames become runs.
+      0;  // What the threads leave of the capacity. Received frames become runs.
 };
 
 // Returns how many of `thread_count` threads have memory for a task.
-std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count);
+std::size_t count_task_threads(std::uint64_t memory_limit_bytes, std::size_t thread_count);
 
 // Precondition of both: memory_limit_bytes >= kMinMemoryLimitBytes.
 MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes,

@@ -7,7 +7,7 @@
 
 namespace neroli {
 
-// The speed that one of a member's workers can be relied on to reach, including the time that it
+// The speed that one of a member's threads can be relied on to reach, including the time that it
 // loses to other processes and to slow links.
 class SpeedEstimate {
  public:

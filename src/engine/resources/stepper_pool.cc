@@ -42,7 +42,7 @@ void StepperPool::clear_steppers() {
 void StepperPool::charge_surplus_steppers() {
   const std::size_t stepper_count = inventory_->idle_entries.size() + inventory_->running_count;
   const std::size_t surplus_count =
-      stepper_count - std::min(stepper_count, memory_.worker_count + 1);
+      stepper_count - std::min(stepper_count, memory_.thread_count + 1);
   inventory_->surplus_memory.set_byte_count(surplus_count * memory_.scratch_bytes);
 }
 
@@ -62,7 +62,7 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
   const bool has_spare_memory =
       accountant.get_available_bytes(MemoryClass::kEvictable) > accountant.get_capacity_bytes() / 2;
   while (!has_spare_memory && !entries.empty() &&
-         entries.size() + inventory_->running_count > memory_.worker_count) {
+         entries.size() + inventory_->running_count > memory_.thread_count) {
     entries.erase(entries.begin());
   }
   charge_surplus_steppers();

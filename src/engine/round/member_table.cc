@@ -111,7 +111,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->output_map = partition_plan_.output_map;
   input->caches_output = cached_results_.has_value();
   // Gap-coded keys do not compress.
-  input->compresses_parcels = state_.table_load() > 0;
+  input->compresses_routed_runs = state_.table_load() > 0;
   const bool counts_goals = !state_.is_measuring_distance();
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
@@ -204,7 +204,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
-  // Large ones would delay the parcels for other members, and load too much of a spilled input.
+  // Large ones would delay the routed runs for other members, and load too much of a spilled input.
   constexpr std::uint64_t kLargeTaskFactor = 3;
   const bool has_large_tasks = RepresentationChoice::decode_id(state_.representation_id()).kind ==
                                    RepresentationKind::kMatrices &&
@@ -267,12 +267,12 @@ RoundPlan MemberTable::plan_lookahead() {
   // Accepted keys prove that a next round exists. A completion task reads all late candidates of
   // its intervals, so they must fit in memory. They are about as large as this member's output.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
-  if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
+  if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.thread_count ||
       state_.action() != wire::ROUND_ACTION_STEP || is_choice_due() ||
       is_step_cached(state_, state_.step() + 1) || state_.suspension() != wire::SUSPENSION_NONE ||
       !node.run_store->is_mostly_free() ||
       get_sum(report_.counters(), kOutputByteCounter) >
-          node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
+          node.memory.task_bytes * node.memory.thread_count * node.tuning.lookahead_step_count) {
     return {};
   }
   const std::shared_ptr<RoundInput> input = create_round_input();
@@ -283,7 +283,7 @@ RoundPlan MemberTable::plan_lookahead() {
   lookahead_ = Lookahead(runs_[kCandidateRole].size());
   // The next round waits for the running steps, so they are small.
   const std::uint64_t step_load = compute_load(weight_runs(runs_)) /
-                                  node.tuning.lookahead_step_count / node.memory.worker_count;
+                                  node.tuning.lookahead_step_count / node.memory.thread_count;
   add_step_tasks(plan, runs_, kept_intervals_,
                  std::clamp<std::uint64_t>(step_load, 1, get_task_key_count() * kLoadPerKey));
   return plan;
@@ -297,10 +297,10 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
   const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
   const std::uint64_t load = compute_load(weighted_runs);
   std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
-  if (!is_single_task_round() && (node.memory.worker_count > 1 || load > max_load)) {
-    const std::uint64_t part_count = load / max_load + 6 * node.memory.worker_count;
+  if (!is_single_task_round() && (node.memory.thread_count > 1 || load > max_load)) {
+    const std::uint64_t part_count = load / max_load + 6 * node.memory.thread_count;
     interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
-                                      intervals, node.memory.worker_count,
+                                      intervals, node.memory.thread_count,
                                       node.tuning.min_task_key_count * kLoadPerKey, max_load);
   }
   for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
@@ -355,7 +355,7 @@ void MemberTable::plan_entries(RoundPlan& plan, const RunTable& runs) const {
   header.set_total_load(compute_total_load(state_.expected_digests()));
 }
 
-void MemberTable::add_run(ParcelTag /*tag*/, RunRole role, std::shared_ptr<StoredRun> run) {
+void MemberTable::add_run(RoutedRunTag /*tag*/, RunRole role, std::shared_ptr<StoredRun> run) {
   runs_[role].push_back(std::move(run));
 }
 
@@ -371,20 +371,21 @@ void MemberTable::add_result(TaskResult& result) {
 
 void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
                                   SpeedEstimate& speed) {
-  const std::size_t worker_count = context_->node.memory.worker_count;
+  const std::size_t thread_count = context_->node.memory.thread_count;
   speed.set_representation(state_.representation_id());
-  // Ranges with tables are uneven, and a member with little load mostly relays the others' parcels.
+  // Ranges with tables are uneven, and a member with little load mostly relays the others' routed
+  // runs.
   const bool is_small_share =
       state_.table_load() > 0 &&
       3 * load_ * partition_plan_.input_width < 2 * compute_total_load(state_.expected_digests());
-  speed.add_round(is_dominated_by_tables() ? 0 : load_, (busy_time + lookahead_time) * worker_count,
+  speed.add_round(is_dominated_by_tables() ? 0 : load_, (busy_time + lookahead_time) * thread_count,
                   context_->node.tuning, is_small_share);
   add_sum(*report_.mutable_counters(), kLookaheadMicrosecondCounter,
           lookahead_time / std::chrono::microseconds(1));
   report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
   report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
-  report_.add_worker_speeds(speed.get_speed());
-  report_.add_worker_counts(worker_count);
+  report_.add_thread_speeds(speed.get_speed());
+  report_.add_thread_counts(thread_count);
   const bool is_alone =
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
   const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&

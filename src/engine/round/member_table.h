@@ -41,7 +41,7 @@ class MemberTable final : public RoundTable {
   void set_cached_results(StepResults results) { cached_results_ = std::move(results); }
 
   RoundPlan plan_round() override;
-  void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
+  void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
   // Adds the member's speed and its offers. Single-task rounds omit it.
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
@@ -53,7 +53,7 @@ class MemberTable final : public RoundTable {
   void add_lookahead_result(RoundTask task, TaskResult result);
   [[nodiscard]] Lookahead& get_lookahead() { return lookahead_; }
 
-  // Frees the scratch memory of the workers.
+  // Frees the scratch memory of the threads.
   void release_steppers();
   // The same within a round, whose input shares the pool. Precondition: no task is running.
   void clear_steppers() { steppers_->clear_steppers(); }

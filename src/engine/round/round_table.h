@@ -40,7 +40,7 @@ class RoundTable {
   [[nodiscard]] virtual std::optional<LogEntry> create_snapshot() const = 0;
 
   virtual RoundPlan plan_round() = 0;
-  virtual void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) = 0;
+  virtual void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) = 0;
   virtual void add_result(TaskResult& result) = 0;
   // The lookahead took `lookahead_time` before the round began.
   virtual void complete_report(Duration busy_time, Duration lookahead_time,

@@ -36,7 +36,7 @@ void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult
     store_local_run(std::move(owned.run), role, input, result);
     return;
   }
-  append_parcel(owned.run, role, owned.owner, result.tag, result.parcels[owned.owner]);
+  append_routed_run(owned.run, role, owned.owner, result.tag, result.routed_runs[owned.owner]);
   if (owned.owner == kNoOwner) {
     add_digest(*result.summary.mutable_dropped_digests(), role, owned.run.digest);
   } else if (role == kCandidateRole && result.tag == kNextRoundTag) {
@@ -359,8 +359,9 @@ TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   } catch (const PositionLimitError&) {
     result.summary.set_exceeds_position_limit(true);
   }
-  if (input.compresses_parcels) {
-    for (auto& [destination, parcels] : result.parcels) compress_parcels(destination, parcels);
+  if (input.compresses_routed_runs) {
+    for (auto& [destination, routed_runs] : result.routed_runs)
+      compress_routed_runs(destination, routed_runs);
   }
   return result;
 }

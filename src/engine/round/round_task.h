@@ -33,7 +33,7 @@ struct RoundInput {
   bool is_depth_queried = true;
   bool collects_goals = false;
   bool samples_neighbors = false;
-  bool compresses_parcels = false;
+  bool compresses_routed_runs = false;
   bool caches_output = false;  // See TaskResult::sent_runs.
   bool is_lookahead = false;   // All output stays local, because its owners are not yet known.
 
@@ -52,14 +52,15 @@ struct MigrationTask {
 struct TaskResult {
   RunTable local_runs;    // Input of the next round.
   RunList admitted_runs;  // Those of local_runs that a step has written in kPreviousRole.
-  std::map<Slot, std::string> parcels;  // By destination.
-  RunTable sent_runs;                   // With caches_output: those in the parcels of a StepTask.
-  // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
+  std::map<Slot, std::string> routed_runs;  // By destination.
+  RunTable sent_runs;  // With caches_output: those in the routed runs of a StepTask.
+  // The output that did not fit in `routed runs`. The caller must run these tasks in the same
+  // round.
   std::vector<MigrationTask> deferred_tasks;
   std::shared_ptr<const LoadProfile> table_loads;  // Only of a TableLoadTask.
   wire::RoundSummary summary;
-  ParcelTag tag = kNextRoundTag;                                 // Of the last parcel.
-  std::vector<std::pair<ParcelTag, RunTable>> transferred_runs;  // Instead of local_runs.
+  RoutedRunTag tag = kNextRoundTag;                                 // Of the last routed run.
+  std::vector<std::pair<RoutedRunTag, RunTable>> transferred_runs;  // Instead of local_runs.
 };
 
 // Completes and expands the depth inside `intervals`.
@@ -86,7 +87,7 @@ struct Transfer {
   EntryContent content;
   std::shared_ptr<const PartitionMap> owners;
   EntryPointer entry = nullptr;  // To be removed if it is unreadable.
-  ParcelTag tag = kNextRoundTag;
+  RoutedRunTag tag = kNextRoundTag;
   std::uint64_t representation_id = 0;
 };
 

@@ -79,7 +79,7 @@ class MatrixStepper final : public DepthStepper {
   }
 
  private:
-  // The overhead of a worker and its scratch memory cover about this much.
+  // The overhead of a thread and its scratch memory cover about this much.
   static constexpr std::uint64_t kMinBuilderBytes = 16 << 20;
 
   // The state of one run_step call.

@@ -6,6 +6,6 @@ namespace neroli::simulation {
 
 // Removes one run from `message` of Channel::kSearchData and leaves a valid frame, so that only the
 // digests of the next round show the loss. Returns false if the message has no run.
-bool remove_parcel(std::string& message);
+bool remove_routed_run(std::string& message);
 
 }  // namespace neroli::simulation

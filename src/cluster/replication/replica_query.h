@@ -13,8 +13,8 @@
 
 namespace neroli {
 
-// The timeout of one round of a survey, without a relay.
-inline constexpr Duration kSurveyRoundTimeout = std::chrono::seconds(2);
+// The timeout of one round of a replica query, without a relay.
+inline constexpr Duration kReplicaQueryRoundTimeout = std::chrono::seconds(2);
 // How long absent nodes are tried before a node catches up from marked stores or founds a cluster.
 inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
 // How long stores without jobs wait for a node that has died before it was ready. This is well
@@ -27,25 +27,25 @@ inline constexpr Duration kInitialRestartTimeout = std::chrono::seconds(9);
 // Collects the summaries of all replicas for the nodes that catch up. If each asked for itself, the
 // start of a cluster would cost a number of messages that is quadratic in its size.
 //
-// A survey has two rounds. In the first, the replicas sync the requesters' boot records. Its result
-// is the second round's summaries of the replicas that answered both under one boot ID, so there
-// was an instant at which all of them held those boot records.
-class ReplicaSurvey {
+// A replica query has two rounds. In the first, the replicas sync the requesters' boot records. Its
+// result is the second round's summaries of the replicas that answered both under one boot ID, so
+// there was an instant at which all of them held those boot records.
+class ReplicaQuery {
  public:
-  ReplicaSurvey(RecordContext context, const Membership& membership)
+  ReplicaQuery(RecordContext context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // Passes a serialized wire::RecordReply from a survey that starts after this call: an earlier one
-  // could miss a record that the requester acknowledged before it lost its disk.
-  void request_survey(NodeId requester_id, const wire::SurveyRequest& request,
-                      std::function<void(std::string)> reply);
+  // Passes a serialized wire::RecordReply from a replica query that starts after this call: an
+  // earlier one could miss a record that the requester acknowledged before it lost its disk.
+  void request_replica_query(NodeId requester_id, const wire::ReplicaQueryRequest& request,
+                             std::function<void(std::string)> reply);
   // Call it on every node, because any of them can be the next coordinator.
   void handle_view_update();
 
  private:
   struct Request {
     NodeId requester_id = 0;
-    wire::SurveyRequest message;
+    wire::ReplicaQueryRequest message;
     std::function<void(std::string)> reply;
   };
 
@@ -54,11 +54,11 @@ class ReplicaSurvey {
   [[nodiscard]] bool is_relay_needed(const SummaryResult& first_round) const;
   void start_second_round(SummaryResult first_round, bool is_relayed);
   bool must_wait_for_live_nodes(const SummaryResult& result);
-  void finish_survey(const SummaryResult& result, bool has_tried_absent_nodes);
+  void finish_replica_query(const SummaryResult& result, bool has_tried_absent_nodes);
 
   RecordContext context_;
   const Membership& membership_;
-  std::vector<Request> active_requests_;  // Of the survey in progress.
+  std::vector<Request> active_requests_;  // Of the replica query in progress.
   std::vector<Request> waiting_requests_;
   std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
   // Of each node that was not ready when it was last live. TimePoint::max() while it is live.

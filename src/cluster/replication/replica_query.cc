@@ -1,4 +1,4 @@
-#include "cluster/replication/replica_survey.h"
+#include "cluster/replication/replica_query.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,13 +17,14 @@ constexpr Duration kRelayBatchDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-void ReplicaSurvey::request_survey(NodeId requester_id, const wire::SurveyRequest& request,
-                                   std::function<void(std::string)> reply) {
+void ReplicaQuery::request_replica_query(NodeId requester_id,
+                                         const wire::ReplicaQueryRequest& request,
+                                         std::function<void(std::string)> reply) {
   waiting_requests_.push_back({requester_id, request, std::move(reply)});
   if (active_requests_.empty()) start_first_round(/*is_repetition=*/false);
 }
 
-void ReplicaSurvey::handle_view_update() {
+void ReplicaQuery::handle_view_update() {
   const TimePoint now = context_.environment.clock->get_time();
   for (auto& [node, deadline] : restart_deadlines_)
     deadline = std::min(deadline, now + kUnreadyNodeRestartTimeout);
@@ -36,7 +37,7 @@ void ReplicaSurvey::handle_view_update() {
   }
 }
 
-void ReplicaSurvey::start_first_round(bool is_repetition) {
+void ReplicaQuery::start_first_round(bool is_repetition) {
   std::ranges::move(std::exchange(waiting_requests_, {}), std::back_inserter(active_requests_));
   BootTable boot_table = context_.replica.get_boot_table();
   std::vector<NodeId> requester_ids;
@@ -55,7 +56,7 @@ void ReplicaSurvey::start_first_round(bool is_repetition) {
   gather_summaries(context_.gatherer,
                    {.targets = list_all_nodes(context_.environment),
                     .boot_table = std::move(boot_table),
-                    .timeout = kSurveyRoundTimeout,
+                    .timeout = kReplicaQueryRoundTimeout,
                     .is_sufficient = is_sufficient},
                    [this, is_repetition](SummaryResult result) {
                      ids_without_jobs_.clear();
@@ -72,13 +73,13 @@ void ReplicaSurvey::start_first_round(bool is_repetition) {
                    });
 }
 
-bool ReplicaSurvey::has_ready_quorum(const ReplicaSummaries& summaries) const {
+bool ReplicaQuery::has_ready_quorum(const ReplicaSummaries& summaries) const {
   return count_summaries(summaries, &ReplicaSummary::is_ready) >=
          get_catch_up_quorum_size(context_.environment.get_node_count());
 }
 
 // A relay costs each replica one dial per absent node, so it runs only if a requester can use it.
-bool ReplicaSurvey::is_relay_needed(const SummaryResult& first_round) const {
+bool ReplicaQuery::is_relay_needed(const SummaryResult& first_round) const {
   const Environment& environment = context_.environment;
   const ReplicaSummaries& summaries = first_round.summaries;
   const bool is_requested = std::ranges::any_of(
@@ -87,7 +88,8 @@ bool ReplicaSurvey::is_relay_needed(const SummaryResult& first_round) const {
       has_ready_quorum(summaries)) {
     return false;
   }
-  const std::size_t marked_count = count_summaries(summaries, &ReplicaSummary::is_marked);
+  const std::size_t marked_count =
+      count_summaries(summaries, &ReplicaSummary::has_complete_history);
   if (!first_round.boot_table.is_empty()) {
     return marked_count >= get_catch_up_quorum_size(environment.get_node_count());
   }
@@ -95,11 +97,11 @@ bool ReplicaSurvey::is_relay_needed(const SummaryResult& first_round) const {
          marked_count < get_majority_size(environment);
 }
 
-void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relayed) {
+void ReplicaQuery::start_second_round(SummaryResult first_round, bool is_relayed) {
   SummaryRequest request{
       .targets = {},
       .boot_table = std::move(first_round.boot_table),
-      .timeout = kSurveyRoundTimeout + (is_relayed ? kAbsentNodeTimeout : Duration::zero())};
+      .timeout = kReplicaQueryRoundTimeout + (is_relayed ? kAbsentNodeTimeout : Duration::zero())};
   for (const NodeId node : list_all_nodes(context_.environment)) {
     if (first_round.summaries.contains(node)) {
       request.targets.push_back(node);
@@ -116,22 +118,24 @@ void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relaye
         });
         // A replica that has answered only the first round was neither merged nor a relay target.
         const bool is_complete = result.summaries.size() == first_summaries.size();
-        if (!is_complete) record_probe("survey_source_dropped");
-        finish_survey(result, is_relayed && is_complete && !must_wait_for_live_nodes(result));
+        if (!is_complete) record_probe("replica_query_source_dropped");
+        finish_replica_query(result,
+                             is_relayed && is_complete && !must_wait_for_live_nodes(result));
       });
 }
 
 // If no store of `result` has a job, all jobs can be in a restored store that a live node still
 // opens, loads or salvages. That node is not absent, even during a restart or a short pause.
 // Logs each change of the awaited nodes.
-bool ReplicaSurvey::must_wait_for_live_nodes(const SummaryResult& result) {
+bool ReplicaQuery::must_wait_for_live_nodes(const SummaryResult& result) {
   const auto has_jobs = [](const auto& entry) {
     return entry.second.root_digest != kEmptyRootDigest;
   };
   if (std::ranges::any_of(result.summaries, has_jobs)) return false;
   std::vector<NodeId> awaited_ids = list_all_nodes(context_.environment);
   const TimePoint now = context_.environment.clock->get_time();
-  // A survey without boot records makes no node ready, so the founders' marks are not delayed.
+  // A replica query without boot records makes no node ready, so the bootstrapping nodes' marks are
+  // not delayed.
   const bool may_any_restart = now < initial_restart_deadline_ && !result.boot_table.is_empty();
   std::erase_if(awaited_ids, [&](NodeId node) {
     const bool may_restart =
@@ -148,7 +152,7 @@ bool ReplicaSurvey::must_wait_for_live_nodes(const SummaryResult& result) {
   return !awaited_ids.empty();
 }
 
-void ReplicaSurvey::finish_survey(const SummaryResult& result, bool has_tried_absent_nodes) {
+void ReplicaQuery::finish_replica_query(const SummaryResult& result, bool has_tried_absent_nodes) {
   wire::RecordReply message = encode_summary_result(result);
   message.set_has_tried_absent_nodes(has_tried_absent_nodes);
   const std::string payload = message.SerializeAsString();

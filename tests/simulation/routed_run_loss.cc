@@ -1,0 +1,26 @@
+#include "tests/simulation/routed_run_loss.h"
+
+#include <string_view>
+
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
+#include "engine/round/round_task.h"
+
+namespace neroli::simulation {
+
+bool remove_routed_run(std::string& message) {
+  std::string_view routed_runs = message;
+  if (take_trailer<SearchMessageType>(routed_runs) != SearchMessageType::kAttemptFrame)
+    return false;
+  const auto trailer = take_trailer<FrameTrailer>(routed_runs);
+  if (trailer.kind != FrameKind::kRoutedRuns && trailer.kind != FrameKind::kEndMarker) return false;
+  take_suffix(routed_runs, trailer.summary_size);
+  if (routed_runs.empty()) return false;
+  const std::size_t routed_run_end = routed_runs.size();
+  const auto routed_run = take_trailer<RoutedRunTrailer>(routed_runs);
+  take_suffix(routed_runs, routed_run.size);
+  message.erase(routed_runs.size(), routed_run_end - routed_runs.size());
+  return true;
+}
+
+}  // namespace neroli::simulation
