@@ -4,7 +4,7 @@ install(TARGETS neroli)
 install(FILES packaging/neroli@.service DESTINATION lib/systemd/system)
 install(FILES packaging/neroli.rules.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
-install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 # The notices that the linked libraries' licenses require (docs/third-party.md).
 foreach(package libcli11-dev libcsv-dev libfmt-dev libhwy-dev libisal-dev libjs-chart.js

@@ -67,8 +67,8 @@ describes the current release.
 
 ## Bugs
 
-Each `bug-*.md` file records one bug of 0.4.0: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
-its test. [The first](bug-ans-1-mixed-attempts.md) is the worst: two attempts of one search could mix their positions.
+Each `bugs/*.md` file records one bug of 0.4.0: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
+its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts of one search could mix their positions.
 
 ## Figures of releases
 

@@ -1,6 +1,6 @@
 # add_known_bug(NAME deterministic|timing SYMPTOM SCRIPT [arguments...])
 #
-# Adds an expected failure for a row of "Known issues" in README.md.
+# Adds an expected failure for a row of docs/known-issues.md.
 function(add_known_bug name kind symptom script)
   neroli_add_python_test(known_bug_${name} expect_failure.py ${kind} "${symptom}" ${script} ${ARGN})
   set_tests_properties(known_bug_${name} PROPERTIES LABELS ci_known_bugs TIMEOUT 180)

@@ -47,7 +47,7 @@ def evaluate_outcome(status, output, symptom, is_deterministic):
     if not is_deterministic and status in (0, 2, None):
         return SKIPPED_STATUS, f"skipped: the bug depends on timing, and did not show ({status=})"
     if status == 0:
-        return 1, "fixed: remove the entry from README.md, and make this a regular test"
+        return 1, "fixed: remove it from docs/known-issues.md, and make this a regular test"
     return 1, f"unexpected outcome: {status=}, expected status=1 and {symptom=}"
 
 

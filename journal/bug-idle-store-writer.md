@@ -1,15 +1,0 @@
-# An idle `sqlite3` prompt kept a restarted node down
-
-**Found by** a model that tested the [fix for restores under a running node](bug-restore-under-running-node.md).
-
-**Symptom.** With `sqlite3 jobs.db` waiting at its prompt, `cluster restart` stopped the node, and its start failed.
-
-**Cause.** The prompt has the file open for writing, and a lease cannot distinguish that from a stalled restore.
-
-**Failed attempt.** A start skipped the check if the database was the node's own file, consisted of whole pages and had no log. A node then
-started during a stalled restore in place, and the resumed copy overwrote jobs that it had accepted. That is worse, so the change was undone.
-
-**Rejected without an attempt.** Telling `O_RDWR` from `O_WRONLY` in `/proc`: a service cannot see the descriptors of root, and a restore can
-use either. Continuing on a copy of the file: the rest of a stalled restore would go to the unlinked original.
-
-**Test.** The expected failure `known_bug_idle_store_writer`.
