@@ -8,13 +8,8 @@ from pathlib import Path
 from end_to_end.cluster import BenchmarkError, Json
 
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads"
-COMPARED_FIELDS = (
-    "reachable_positions",
-    "goal_positions",
-    "depth_histogram",
-    "solvable",
-    "optimal_moves",
-)
+SOLUTION_FIELDS = ("solvable", "optimal_moves")
+COUNT_FIELDS = ("reachable_positions", "goal_positions", "depth_histogram")
 
 
 @dataclass(frozen=True)
@@ -42,7 +37,7 @@ def check_job(binary: Path, workload: Workload, job: Json) -> None:
     """Raises BenchmarkError unless the job searched, has the expected fields and replays."""
     if job.get("from_stored_result"):
         raise BenchmarkError("the job was answered from a stored result")
-    for field in COMPARED_FIELDS:
+    for field in SOLUTION_FIELDS if job.get("solution_only") else COUNT_FIELDS + SOLUTION_FIELDS:
         actual = job["result"][field]
         if field in workload.expected and actual != workload.expected[field]:
             raise BenchmarkError(f"{field} is {actual}, expected {workload.expected[field]}")

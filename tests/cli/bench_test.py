@@ -1,4 +1,4 @@
-"""bench/run."""
+"""The commands of bench/."""
 
 import json
 import os
@@ -30,6 +30,39 @@ class BenchTest(CommandTest):
         self.assertEqual((burst["job_count"], burst["machine_count"]), (10, 3))
         self.assertEqual(list(medium["beside_seconds"]), ["small-parking"])
         self.assertGreater(small["job_count"], 0)
+
+    def run_comparison(self, workload, *arguments, expected_status=0):
+        group = f'[[groups]]\nthreads = 1\nworkloads = ["{workload}"]\n'
+        cases = self.write_file(
+            "cases.toml",
+            f'{group}interface = "http"\nnodes = 3\n'
+            f'{group}interface = "cli"\nnodes = 1\ncopies = 2\noptions = ["--solution-only"]\n',
+        )
+        command = [sys.executable, "-B", REPOSITORY / "bench" / "compare", BINARY, BINARY]
+        command += ["--cases", cases, "--repeats", 1, *arguments]
+        return self.run_program(*command, expected_status=expected_status)
+
+    def test_compares_two_builds_worst_first(self):
+        _, *rows, time_summary, _ = self.run_comparison("small-parking").stdout.splitlines()
+        self.assertCountEqual(
+            [row.rpartition("  ")[2] for row in rows],
+            ["small-parking http 3x1", "small-parking*2 cli 1x1 --solution-only"],
+        )
+        ratios = [float(row.split()[0]) for row in rows]
+        self.assertEqual(ratios, sorted(ratios, reverse=True))
+        self.assertIn("time ratio of 2 cases", time_summary)
+
+    def test_comparison_fails_above_the_maximum_ratio(self):
+        process = self.run_comparison(
+            "small-parking", "--select", "cli", "--max-ratio", 0, expected_status=1
+        )
+        self.assertIn("time ratio of 1 cases", process.stdout)
+
+    def test_comparison_fails_on_a_wrong_answer(self):
+        self.write_file("wrong.expected.json", '{"optimal_moves": 24}')
+        puzzle = self.write_file("wrong.toml", PARKING.read_text())
+        process = self.run_comparison(puzzle, "--select", "cli", expected_status=1)
+        self.assertIn("optimal_moves is 25, expected 24", process.stderr)
 
     def test_fails_on_a_wrong_answer(self):
         self.write_file("wrong.expected.json", '{"reachable_positions": 839}')
