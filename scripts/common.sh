@@ -27,18 +27,25 @@ install_packages() {
   "${apt_get[@]}" install -y --no-install-recommends "${missing[@]}" </dev/null
 }
 
-# Prints the path of a program that Debian 12 lacks, after installing it from conda-forge if needed.
+# find_conda_program PROGRAM VERSION [PACKAGE]
+# Prints the path of a program that Debian 12 lacks: the one on PATH if it has that version,
+# otherwise a copy from conda-forge, which it installs in the user's cache directory.
 find_conda_program() {
-  command -v "$1" && return
-  local prefix=$repository_root/.cache/$1
-  if [[ ! -x $prefix/bin/$1 ]]; then
+  local program=$1 version=$2 package=${3:-$1}
+  if [[ $("$program" --version 2>/dev/null) == *" $version"* ]]; then
+    command -v "$program"
+    return
+  fi
+  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/neroli/$package-$version
+  if [[ ! -x $prefix/bin/$program ]]; then
     if ! command -v micromamba >/dev/null; then
-      echo "$1 is not on PATH: install $1, or micromamba to have it installed" >&2
+      echo "$program $version is not on PATH: install it, or micromamba to have it installed" >&2
       return 1
     fi
-    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "$1" >&2 || return
+    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
+      "$package=$version" >&2 || return
   fi
-  echo "$prefix/bin/$1"
+  echo "$prefix/bin/$program"
 }
 
 # Prints how many compilers or tests to run at once: NEROLI_JOBS if it is set, otherwise one per
