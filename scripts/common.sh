@@ -27,23 +27,24 @@ install_packages() {
   "${apt_get[@]}" install -y --no-install-recommends "${missing[@]}" </dev/null
 }
 
-# find_conda_program PROGRAM VERSION [PACKAGE]
+# find_conda_program PROGRAM VERSION [PACKAGE...]
 # Prints the path of a program that Debian 12 lacks: the one on PATH if it has that version,
 # otherwise a copy from conda-forge, which it installs in the user's cache directory.
 find_conda_program() {
-  local program=$1 version=$2 package=${3:-$1}
+  local program=$1 version=$2 packages=("${@:3}")
+  ((${#packages[@]} > 0)) || packages=("$program")
   if [[ $("$program" --version 2>/dev/null) == *" $version"* ]]; then
     command -v "$program"
     return
   fi
-  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/neroli/$package-$version
+  local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/neroli/$program-$version
   if [[ ! -x $prefix/bin/$program ]]; then
     if ! command -v micromamba >/dev/null; then
       echo "$program $version is not on PATH: install it, or micromamba to have it installed" >&2
       return 1
     fi
     micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
-      "$package=$version" >&2 || return
+      "${packages[@]/%/=$version}" >&2 || return
   fi
   echo "$prefix/bin/$program"
 }
@@ -78,9 +79,8 @@ configure_preset() {
 # build_preset PRESET [CMAKE_BUILD_OPTIONS...]
 build_preset() {
   # If ccache is the compiler launcher, CCACHE_BASEDIR lets checkouts share its entries.
-  # nice gives priority to concurrent tests, which have real timeouts.
   (cd "$repository_root" && CCACHE_BASEDIR=$repository_root \
-    nice cmake --build --parallel "$(get_job_count)" --preset "$@")
+    cmake --build --parallel "$(get_job_count)" --preset "$@")
 }
 
 # test_preset PRESET [CTEST_OPTIONS...]
@@ -88,7 +88,10 @@ test_preset() {
   (cd "$repository_root" && ctest --parallel "$(get_job_count)" --preset "$@")
 }
 
-# Builds the release preset with its tests and benchmarks.
+# Builds the release preset with its tests and benchmarks, after any concurrent build of it.
 build_release_tests() {
-  configure_preset release -DNEROLI_BUILD_TESTS=ON && build_preset release
+  mkdir -p "$repository_root/build"
+  {
+    flock 9 && configure_preset release -DNEROLI_BUILD_TESTS=ON && build_preset release
+  } 9>"$repository_root/build/build.lock"
 }

@@ -20,7 +20,6 @@ from pathlib import Path
 REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
 COMPILE_COMMANDS_PATH = REPOSITORY_ROOT / "build-lint/compile_commands.json"
 CACHE_DIRECTORY = Path(os.getenv("XDG_CACHE_HOME") or Path.home() / ".cache") / "neroli/clang-tidy"
-CLANG_TIDY = "clang-tidy-19"
 
 
 @dataclass
@@ -83,10 +82,10 @@ def get_cache_path(unit: TranslationUnit, tool_description: str) -> Path:
     return CACHE_DIRECTORY / hashlib.sha256(key_text.encode()).hexdigest()
 
 
-def check_unit(unit: TranslationUnit, cache_path: Path) -> bool:
+def check_unit(program: str, unit: TranslationUnit, cache_path: Path) -> bool:
     """Runs clang-tidy, and either prints its findings or records the pass at `cache_path`."""
     result = subprocess.run(
-        [CLANG_TIDY, "--quiet", "-p", str(COMPILE_COMMANDS_PATH.parent), unit.source],
+        [program, "--quiet", "-p", str(COMPILE_COMMANDS_PATH.parent), unit.source],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -105,6 +104,7 @@ def check_unit(unit: TranslationUnit, cache_path: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="+")
+    parser.add_argument("--program", default="clang-tidy", help="the path of clang-tidy")
     parser.add_argument("--jobs", type=int, default=1, help="clang-tidy processes at once")
     parser.add_argument(
         "--all-includers",
@@ -117,14 +117,13 @@ def main() -> int:
     units = read_translation_units(arguments.jobs)
     selected_units = select_units(units, paths, arguments.all_includers)
 
-    # The other lines of the version name the host's processor.
-    version = subprocess.check_output([CLANG_TIDY, "--version"], text=True).splitlines()[0]
+    version = subprocess.check_output([arguments.program, "--version"], text=True)
     tool_description = version + (REPOSITORY_ROOT / ".clang-tidy").read_text()
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     cache_paths = [get_cache_path(unit, tool_description) for unit in selected_units]
     with ThreadPoolExecutor(arguments.jobs) as executor:
         checks = [
-            executor.submit(check_unit, unit, cache_path)
+            executor.submit(check_unit, arguments.program, unit, cache_path)
             for unit, cache_path in zip(selected_units, cache_paths, strict=True)
             if not cache_path.exists()
         ]

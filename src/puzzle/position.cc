@@ -146,7 +146,8 @@ std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors
       const std::optional<CellIndex> destination =
           step_anchor(puzzle, piece_class, anchors[index], step);
       const auto is_free = [&](CellOffset offset) {
-        return occupants[*offset_cell(puzzle, *destination, offset)].value_or(index) == index;
+        const CellIndex cell = offset_cell(puzzle, *destination, offset).value();
+        return occupants[cell].value_or(index) == index;
       };
       if (destination && std::ranges::all_of(piece_class.shape, is_free)) {
         steps.push_back(

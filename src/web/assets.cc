@@ -10,7 +10,7 @@ struct EmbeddedFile {
   WebAsset asset;
 };
 
-using std::string_view_literals::operator""sv;
+using namespace std::string_view_literals;
 
 constexpr std::array kEmbeddedFiles = {
 #include "web/embedded_files.inc"
