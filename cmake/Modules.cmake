@@ -77,26 +77,13 @@ function(neroli_add_module name)
     target_link_libraries(${name}_test PRIVATE neroli_${name} ${module_TEST_DEPENDS}
                                                GTest::gmock_main)
     add_dependencies(unit_tests ${name}_test)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         PROPERTIES LABELS gtest)
+    # The tests of these modules have real timeouts. The others only compute or simulate time, so CI
+    # runs their sanitized builds at idle priority.
+    set(label gtest)
+    if(name MATCHES "^(api|cli|client|http|net|node|storage|web)$")
+      set(label gtest_real_time)
+    endif()
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600
+                         PROPERTIES LABELS ${label})
   endif()
-endfunction()
-
-# A stopped node does not hold its ports, so a concurrent test could listen on them. Each test
-# therefore gets its own network namespace, if the user may create one.
-set(NEROLI_TEST_LAUNCHER unshare --net sh -c [[ip link set lo up && exec "$@"]] sh)
-execute_process(COMMAND ${NEROLI_TEST_LAUNCHER} true RESULT_VARIABLE launcher_status ERROR_QUIET)
-if(NOT launcher_status EQUAL 0)
-  set(NEROLI_TEST_LAUNCHER)
-endif()
-
-# neroli_add_python_test(NAME SCRIPT [arguments...])
-#
-# Runs SCRIPT with Debian's interpreter, which sees the python3-* packages. The environment variable
-# NEROLI_BINARY is the path of the program. Exit status 77 reports the test as skipped.
-function(neroli_add_python_test name script)
-  add_test(NAME ${name} COMMAND ${NEROLI_TEST_LAUNCHER} ${NEROLI_PYTHON} -B
-                                ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS python SKIP_RETURN_CODE 77
-                                          ENVIRONMENT NEROLI_BINARY=${CMAKE_BINARY_DIR}/neroli)
 endfunction()

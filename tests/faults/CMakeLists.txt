@@ -3,7 +3,7 @@ neroli_add_python_test(faults_scenarios scenarios_test.py)
 neroli_add_python_test(
   faults_random run_faults.py random --seed 1 --nodes 5 --workload sliding-slide-30m --medium 0
   --small 5 --rounds 1 --fault-seconds 3.5 --timeout 60)
-set_tests_properties(faults_random PROPERTIES PROCESSORS 2)
+set_tests_properties(faults_random PROPERTIES PROCESSORS 4)
 
 function(add_fault_scenario scenario workload)
   set(name faults_${scenario}_${workload})
@@ -58,6 +58,7 @@ add_library(blocking_disk MODULE blocking_disk.cc)
 function(add_record_scenario scenario node_count)
   neroli_add_python_test(faults_${scenario} run_faults.py ${scenario} --seed 1 --nodes
                          ${node_count} --memory 256 --small 0 --timeout 60)
+  set_tests_properties(faults_${scenario} PROPERTIES PROCESSORS 3)
 endfunction()
 
 add_record_scenario(late-holder 3)
@@ -70,12 +71,12 @@ add_record_scenario(hung-coordinator 5)
 add_record_scenario(two-processes 3)
 add_record_scenario(restore-backup 5)
 
-# The tests of the CI stage `faults`: 9 nodes, a large job and up to 4 GB of disk each.
+# The tests with the label ci_faults: 9 nodes, a large job and up to 4 GB of disk each.
 function(add_large_scenario scenario workload representation)
   set(name faults_large_${scenario}_${representation})
   neroli_add_python_test(${name} run_faults.py ${scenario} --seed 1 --workload ${workload}
                          --representation ${representation} --timeout 600 ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS ci_faults PROCESSORS 3)
+  set_tests_properties(${name} PROPERTIES LABELS ci_faults PROCESSORS 4 COST 100)
 endfunction()
 
 foreach(scenario IN ITEMS
@@ -113,7 +114,7 @@ neroli_add_python_test(faults_large_convert-worker_256_mib run_faults.py convert
                        --workload sliding-step-2g --timeout 600 --memory 256 --runs 1)
 set_tests_properties(
   faults_large_convert-worker_256_mib
-  PROPERTIES LABELS ci_faults PROCESSORS 3 PASS_REGULAR_EXPRESSION
+  PROPERTIES LABELS ci_faults PROCESSORS 4 COST 100 PASS_REGULAR_EXPRESSION
              " 2 violations.*no final reads.*no log line matches pattern='job [0-9a-f]+: converting'")
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
@@ -129,8 +130,9 @@ endforeach()
 add_large_scenario(wipe-periodically sliding-step-2g positions --known-violation
                    "starting at depth 0|were expanded again|did not end in time")
 # The job has 600 s during the wipes, and another 600 s after them.
-set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES LABELS ci_wipes TIMEOUT 1800)
+set_tests_properties(faults_large_wipe-periodically_positions
+                     PROPERTIES LABELS ci_wipes TIMEOUT 1800 PROCESSORS 10 COST 2000)
 foreach(scenario IN ITEMS kill-in-turn wipe-in-turn)
   add_large_scenario(${scenario} sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
-  set_tests_properties(faults_large_${scenario}_auto PROPERTIES LABELS ci_wipes)
+  set_tests_properties(faults_large_${scenario}_auto PROPERTIES LABELS ci_wipes COST 300)
 endforeach()

@@ -3,7 +3,7 @@ neroli_add_python_test(install_package install_test.py InstallTest.test_debian_p
 neroli_add_python_test(install_clone install_test.py InstallTest.test_git_clone)
 # Both write the build directory's install manifest.
 set_tests_properties(install_prefix install_package PROPERTIES RESOURCE_LOCK install_manifest)
-set_tests_properties(install_clone PROPERTIES LABELS ci_clone TIMEOUT 2400 RUN_SERIAL ON)
+set_tests_properties(install_clone PROPERTIES LABELS ci_clone TIMEOUT 2400 PROCESSORS 4 COST 300)
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/.git)
   set_tests_properties(install_clone PROPERTIES DISABLED ON)
 endif()

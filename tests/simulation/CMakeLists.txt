@@ -9,7 +9,7 @@ target_link_libraries(simulate_cluster PRIVATE neroli_cluster_simulation CLI11::
 
 neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 1000
                        --require-probes)
-set_tests_properties(simulation_seeds PROPERTIES TIMEOUT 2400)
+set_tests_properties(simulation_seeds PROPERTIES TIMEOUT 2400 PROCESSORS 8 COST 1000)
 add_test(NAME simulation_600_nodes COMMAND simulate_cluster 2 --nodes 600)
 add_test(NAME simulation_1000_nodes COMMAND cluster_simulation_test --gtest_also_run_disabled_tests
                                             --gtest_filter=DISABLED_NodeCounts/*)

@@ -2,6 +2,7 @@
 """Runs a range of simulation seeds in parallel, and continues after a seed that crashes."""
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -80,7 +81,12 @@ def main() -> int:
     parser.add_argument("program", type=Path, help="the path of simulate_cluster")
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seed_count", type=int)
-    parser.add_argument("--processes", type=int, default=2, help="default: 2")
+    parser.add_argument(
+        "--processes",
+        type=int,
+        default=min(len(os.sched_getaffinity(0)), 8),
+        help="default: one per core, at most 8",
+    )
     parser.add_argument(
         "--require-probes",
         action="store_true",
