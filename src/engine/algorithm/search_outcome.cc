@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "engine/algorithm/search_phase.h"
 #include "engine/protocol/round_summary.h"
 #include "search/moves/solution_moves.h"
 
@@ -17,7 +18,7 @@ double convert_to_seconds(std::uint64_t microseconds) {
 SearchStatistics build_statistics(const wire::SearchState& state) {
   const auto get_counter = [&](Counter counter) { return get_sum(state.counters(), counter); };
   SearchStatistics statistics;
-  // The second search of hardest_start, and repeated work, can exceed the limit of a count.
+  // Several phases, and repeated work, can exceed the limit of a count.
   statistics.positions_expanded = std::min(
       kMaxPositionCount,
       add_position_counts(get_counter(kExpandedCounter), get_counter(kLateExpansionCounter)));
@@ -67,13 +68,7 @@ Duration get_reported_search_time(const wire::SearchState& state) {
 
 SearchProgress describe_progress(const wire::SearchState& state) {
   SearchProgress progress;
-  progress.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
-  progress.distance_histogram.assign(state.distance_histogram().begin(),
-                                     state.distance_histogram().end());
-  std::vector<std::uint64_t>& unfinished =
-      state.is_measuring_distance() ? progress.distance_histogram : progress.depth_histogram;
-  unfinished.resize(std::min<std::size_t>(
-      unfinished.size(), state.depth() - std::min(state.depth(), state.unfinished_depth_count())));
+  get_search_phase(state).fill_progress(state, progress);
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = std::max(state.width(), 1U);
   progress.elapsed_seconds = std::chrono::duration<double>(get_reported_search_time(state)).count();
@@ -98,25 +93,13 @@ SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchSta
   outcome.statistics = build_statistics(state);
   outcome.statistics.timeline = std::move(timeline);
 
+  get_search_phase(state).fill_outcome(state, *context.space, outcome);
   PuzzleResult& result = outcome.result;
-  result.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
-  result.reachable_positions =
-      std::reduce(result.depth_histogram.begin(), result.depth_histogram.end());
-  result.goal_positions = state.goal_count();
-  if (context.invite.options().solution_only()) result.clear_counts();
   // A representation can count its goal positions some depths after it has selected the first.
   if (!context.puzzle.goals.empty()) result.solvable = !state.goal_key().empty();
   if (state.goal_key().empty()) return outcome;
-
-  const PositionSpace& space = *context.space;
-
   result.optimal_moves = state.goal_depth();
   result.solution = build_solution(context, solution_keys);
-  if (!state.hardest_key().empty()) {
-    outcome.hardest_start =
-        HardestStart{{state.distance_histogram().begin(), state.distance_histogram().end()},
-                     space.decode_key(Key(state.hardest_key().begin(), state.hardest_key().end()))};
-  }
   return outcome;
 }
 

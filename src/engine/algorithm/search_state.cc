@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
-#include <utility>
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "engine/algorithm/key_selection.h"
+#include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/round_summary.h"
 #include "engine/protocol/search_history.h"
@@ -28,60 +29,6 @@ void accumulate_statistics(wire::SearchState& state, const wire::RoundSummary& s
           std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}));
 }
 
-void select_smallest_key(const wire::RoundSummary& summary, const PositionSpace& space,
-                         SumList& key) {
-  const SumList& keys = summary.selected_keys();
-  if (keys.empty()) throw CorruptDataError("the last depth has no position");
-  const Key smallest = space.find_smallest_position(Key(keys.begin(), keys.end()));
-  key.Assign(smallest.begin(), smallest.end());
-}
-
-// A step of weighted positions can report a goal of a later depth, which the steps up to that depth
-// can still replace.
-void select_goal(wire::SearchState& state, const wire::RoundSummary& summary,
-                 const PositionSpace& space) {
-  if (summary.selected_keys().empty() && state.pending_goal_key().empty()) return;
-  wire::RoundSummary goals;
-  goals.mutable_selected_keys()->Swap(state.mutable_pending_goal_key());
-  goals.set_goal_delay(state.goal_depth() - state.depth());
-  add_selected_keys(goals, Key(summary.selected_keys().begin(), summary.selected_keys().end()),
-                    summary.goal_delay());
-  state.set_goal_depth(state.depth() + goals.goal_delay());
-  if (goals.goal_delay() > 0) {
-    record_probe("engine.delayed_goal");
-    state.set_has_delayed_goal(true);
-  }
-  const bool is_final =
-      goals.goal_delay() == 0 || get_sum(summary.counters(), kExpandedRecordCounter) == 0;
-  select_smallest_key(goals, space,
-                      is_final ? *state.mutable_goal_key() : *state.mutable_pending_goal_key());
-}
-
-void count_positions(wire::SearchState& state, const wire::RoundSummary& summary,
-                     const PositionSpace& space) {
-  SumList& histogram = state.is_measuring_distance() ? *state.mutable_distance_histogram()
-                                                     : *state.mutable_depth_histogram();
-  for (const wire::DepthCount& count : summary.depth_counts()) {
-    add_sum(histogram, static_cast<int>(count.depth()), count.position_count());
-    state.set_progress(state.progress() + count.position_count());
-    if (!state.is_measuring_distance() && state.progress() > kMaxPositionCount) return;
-  }
-  state.set_unfinished_depth_count(summary.unfinished_depth_count());
-  if (state.is_measuring_distance()) return;
-  state.set_goal_count(state.goal_count() + get_sum(summary.counters(), kGoalCounter));
-  if (state.goal_key().empty()) select_goal(state, summary, space);
-}
-
-void end_exhausted_search(wire::SearchState& state, const AttemptContext& context) {
-  if (state.is_measuring_distance()) {
-    state.set_action(wire::ROUND_ACTION_SELECT_HARDEST);
-  } else if (context.invite.options().find_hardest_start() && state.goal_count() > 0) {
-    state.set_action(wire::ROUND_ACTION_START_AT_GOALS);
-  } else {
-    state.set_action(wire::ROUND_ACTION_COMPLETE);
-  }
-}
-
 void compare_digests(const wire::SearchState& state, RunRole role, const KeyDigest& read,
                      const KeyDigest& expected) {
   if (read == expected) return;
@@ -92,6 +39,7 @@ void compare_digests(const wire::SearchState& state, RunRole role, const KeyDige
 }
 
 bool reads_role(wire::RoundAction action, RunRole role) {
+  if (action == wire::ROUND_ACTION_START) return false;
   if (action == wire::ROUND_ACTION_START_AT_GOALS) return role == kGoalRole;
   return action != wire::ROUND_ACTION_SELECT_HARDEST || role == kOlderRole;
 }
@@ -111,17 +59,10 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   return role == (starts_at_goals ? kCandidateRole : kGoalRole) && !conversion_age && !has_labels;
 }
 
-void start_at_goals(wire::SearchState& state) {
-  state.set_is_measuring_distance(true);
-  if (state.representation_id() == kWeightedPositions.encode_id()) state.clear_representation_id();
-  state.set_depth(0);
-  state.set_action(wire::ROUND_ACTION_STEP);
-}
-
 // Returns false if the step has found nothing left to do.
 bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                     const AttemptContext& context) {
-  count_positions(state, summary, *context.space);
+  get_search_phase(state).apply_step_results(state, summary, *context.space);
   const auto get_counter = [&](Counter counter) { return get_sum(summary.counters(), counter); };
   if (get_counter(kExpandedRecordCounter) + get_counter(kPendingRecordCounter) == 0) return false;
   state.set_output_bytes_per_key(get_counter(kOutputByteCounter) /
@@ -132,7 +73,7 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
 
 void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& summary,
                           const AttemptContext& context) {
-  if (context.puzzle.goals.empty() || !state.goal_key().empty()) return;
+  if (!get_search_phase(state).retains_depths(state, context.puzzle)) return;
   const auto& layers = state.trace_layers();
   const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
   update_neighbor_count(state, summary);
@@ -167,13 +108,14 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
 // Precondition: complete_depth has applied `summary`, and returned `has_next_depth`.
 bool exceeds_position_limit(const wire::SearchState& state, const wire::RoundSummary& summary,
                             const stored::JobOptions& options, bool has_next_depth) {
-  if (state.is_measuring_distance()) return false;
-  if (state.progress() > kMaxPositionCount) return true;
   std::uint64_t last_depth = has_next_depth ? state.depth() - 1 : UINT64_MAX;
   if (!state.goal_key().empty()) last_depth = state.goal_depth();
-  return add_position_counts(count_limited_positions(state, options, last_depth),
-                             summary.uncounted_position_count()) >
-         get_position_limit(options.max_positions());
+  const std::optional<std::uint64_t> count =
+      get_search_phase(state).count_limited_positions(state, last_depth);
+  if (!count) return false;
+  return state.progress() > kMaxPositionCount ||
+         add_position_counts(*count, summary.uncounted_position_count()) >
+             get_position_limit(options.max_positions());
 }
 
 void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
@@ -181,15 +123,24 @@ void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
   state.set_min_capacity_bytes(summary.min_capacity_bytes());
 }
 
+void finish_seeding(wire::SearchState& state, const wire::RoundSummary& summary) {
+  if (state.action() == wire::ROUND_ACTION_START) {
+    apply_choice(state, summary);
+  } else if (state.representation_id() == kWeightedPositions.encode_id()) {
+    state.clear_representation_id();  // The collected goals are single positions.
+  }
+  state.set_depth(0);
+  state.set_action(wire::ROUND_ACTION_STEP);
+}
+
 void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
+  const SearchPhase& phase = get_search_phase(state);
   const bool has_next_depth = complete_depth(state, summary, context);
   if (exceeds_position_limit(state, summary, context.invite.options(), has_next_depth)) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
-  } else if (context.invite.options().solution_only() && !state.goal_key().empty()) {
-    state.set_action(wire::ROUND_ACTION_COMPLETE);
-  } else if (!has_next_depth) {
-    end_exhausted_search(state, context);
+  } else if (!has_next_depth || phase.has_reached_target(state)) {
+    phase.end_phase(state);
   } else if (summary.representation_id() != 0) {
     record_probe("engine.convert_representation");
     apply_choice(state, summary);
@@ -205,21 +156,11 @@ std::uint64_t get_position_limit(std::uint64_t max_positions) {
   return max_positions == 0 ? kMaxPositionCount : std::min(max_positions, kMaxPositionCount);
 }
 
-std::uint64_t count_limited_positions(const wire::SearchState& state,
-                                      const stored::JobOptions& options, std::uint64_t last_depth) {
-  std::uint64_t count = state.progress();
-  if (!options.solution_only()) return count;
-  const SumList& histogram = state.depth_histogram();
-  for (int depth = histogram.size() - 1; std::cmp_greater(depth, last_depth); --depth)
-    count -= histogram[depth];
-  return count;
-}
-
 wire::SearchState create_initial_state(const wire::Invite& invite) {
   wire::SearchState state;
   state.set_job_digest(compute_job_digest(invite));
   state.set_attempt_id(invite.attempt_id());
-  state.set_action(wire::ROUND_ACTION_START);
+  begin_phase(state, choose_first_phase(invite.options()));
   branch_history(state, invite.attempt_id());
   return state;
 }
@@ -232,9 +173,10 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   earlier.set_depth(span.first_depth() + step - span.first_step());
   earlier.set_action(span.action());
   // Another node could choose another first representation.
+  const bool is_start = span.action() == wire::ROUND_ACTION_START;
   earlier.set_representation_id(
-      find_step_span(state, std::max<std::uint64_t>(step, 1)).representation_id());
-  earlier.set_is_measuring_distance(span.is_measuring_distance());
+      find_step_span(state, is_start ? step + 1 : step).representation_id());
+  *earlier.mutable_phase() = span.phase();
   *earlier.mutable_goal_key() = state.goal_key();
   earlier.set_goal_depth(state.goal_depth());
   *earlier.add_step_spans() = span;
@@ -314,15 +256,14 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else if (!summary.representation_error().empty()) {
     state.set_representation_error(summary.representation_error());
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
-  } else if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
-    start_at_goals(state);
+  } else if (state.action() == get_search_phase(state).get_seed_action()) {
+    finish_seeding(state, summary);
   } else if (state.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
     select_smallest_key(summary, *context.space, *state.mutable_hardest_key());
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
     finish_step(state, summary, context);
   } else {
-    if (state.action() == wire::ROUND_ACTION_START) apply_choice(state, summary);
     state.set_action(wire::ROUND_ACTION_STEP);
   }
   record_step(state);

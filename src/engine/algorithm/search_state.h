@@ -12,11 +12,6 @@ namespace neroli {
 // Returns the count beyond which a job with the option `max_positions` fails.
 std::uint64_t get_position_limit(std::uint64_t max_positions);
 
-// Returns the counted positions to which max_positions applies. With solution_only, those are the
-// ones up to `last_depth`, because the search can end there.
-std::uint64_t count_limited_positions(const wire::SearchState& state,
-                                      const stored::JobOptions& options, std::uint64_t last_depth);
-
 // Returns the state before depth 0, with a new history and without members.
 wire::SearchState create_initial_state(const wire::Invite& invite);
 

@@ -12,8 +12,7 @@ bool is_sampling_round(const wire::SearchState& state) {
   // A sample costs as much as a whole single-task round, and only a deep search has many of those.
   const std::uint64_t interval =
       std::max(kMinSamplingInterval, std::bit_floor(std::uint64_t{state.depth()} / 16));
-  return state.goal_key().empty() &&
-         (state.depth() < kMinSamplingInterval / 2 || state.depth() % interval == 0);
+  return state.depth() < kMinSamplingInterval / 2 || state.depth() % interval == 0;
 }
 
 void count_neighbors(const PositionSpace& space, std::span<const KeyWord> keys, SumList& counters) {

@@ -11,7 +11,8 @@ namespace neroli {
 // Chooses how far apart the depths are that the solution trace needs. The trace visits all
 // neighbors of a position, while the search omits many, so some rounds count them for a sample.
 
-// Returns true if the tasks of the round that starts with `state` call count_neighbors.
+// Returns true if the tasks of the round that starts with `state` call count_neighbors, provided
+// that its phase retains depths.
 bool is_sampling_round(const wire::SearchState& state);
 
 // Counts the neighbors of the first few `keys` in `counters`.

@@ -6,22 +6,27 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <string>
 
 namespace neroli {
 namespace {
 
 void begin_step_span(wire::SearchState& state, std::uint64_t branch_id) {
   auto& spans = *state.mutable_step_spans();
-  const std::array<std::uint64_t, 5> fields{
-      spans.empty() ? 0 : spans.rbegin()->history_id(), branch_id, state.step(),
-      static_cast<std::uint64_t>(state.action()), state.representation_id()};
+  const std::string phase = state.phase().SerializeAsString();
+  const std::array<std::uint64_t, 6> fields{spans.empty() ? 0 : spans.rbegin()->history_id(),
+                                            branch_id,
+                                            state.step(),
+                                            XXH3_64bits(phase.data(), phase.size()),
+                                            static_cast<std::uint64_t>(state.action()),
+                                            state.representation_id()};
   if (spans.empty() || spans.rbegin()->first_step() < state.step()) spans.Add();
   wire::StepSpan& span = *spans.rbegin();
   span.set_first_step(state.step());
   span.set_first_depth(state.depth());
   span.set_action(state.action());
   span.set_representation_id(state.representation_id());
-  span.set_is_measuring_distance(state.is_measuring_distance());
+  *span.mutable_phase() = state.phase();
   span.set_history_id(XXH3_64bits(fields.data(), sizeof(fields)));
 }
 
@@ -40,7 +45,7 @@ bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& sta
   return header.history_id() == get_history_id(state, header.step());
 }
 
-// Only a change of the action can change the representation.
+// Only a change of the action can change the phase or the representation.
 void record_step(wire::SearchState& state) {
   const auto& spans = state.step_spans();
   if (spans.empty() || spans.rbegin()->action() != state.action()) begin_step_span(state, 0);

@@ -6,7 +6,7 @@
 
 // Attempts of one search can run at the same time and choose different representations, so a step
 // number does not identify its runs. The history of a step is the start of its search, and the
-// action and the representation of every step up to it. Steps with one history ID have
+// phase, the action and the representation of every step up to it. Steps with one history ID have
 // interchangeable log entries, and no others do.
 namespace neroli {
 

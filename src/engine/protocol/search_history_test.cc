@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/driver/recovery_plan.h"
 #include "engine/log/entry_listing.h"
@@ -67,6 +70,23 @@ TEST(SearchHistoryTest, IdDependsOnTheActionTheBranchAndTheEarlierSteps) {
   EXPECT_NE(compute_id(0, action, 0), compute_id(0, wire::ROUND_ACTION_COMPLETE, 0));
   EXPECT_NE(compute_id(0, action, 1), compute_id(0, action, 2));
   EXPECT_NE(compute_id(0, action, 0), compute_id(kWeightedPositions.encode_id(), action, 0));
+}
+
+TEST(SearchHistoryTest, PhaseEntersTheIdAndIsRestoredByAReplay) {
+  std::vector<wire::Phase> phases(3);
+  phases[1].set_kind(wire::PHASE_KIND_SOLUTION);
+  phases[2].set_collects_goals(true);
+  std::set<std::uint64_t> history_ids;
+  for (const wire::Phase& phase : phases) {
+    wire::SearchState state = create_state_at_step_five();
+    begin_phase(state, phase);
+    append_steps(state, state.action(), 0, 1);
+    append_steps(state, wire::ROUND_ACTION_STEP, 0, 2);
+    history_ids.insert(get_history_id(state, 7));
+    EXPECT_EQ(create_replay_state(state, 5).phase().SerializeAsString(), "");
+    EXPECT_EQ(create_replay_state(state, 7).phase().SerializeAsString(), phase.SerializeAsString());
+  }
+  EXPECT_EQ(history_ids.size(), phases.size());
 }
 
 TEST(SearchHistoryTest, ReplayOfTheStartKeepsTheFirstRepresentation) {

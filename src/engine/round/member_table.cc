@@ -112,20 +112,17 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->caches_output = cached_results_.has_value();
   // Gap-coded keys do not compress.
   input->compresses_routed_runs = state_.table_load() > 0;
-  const bool counts_goals = !state_.is_measuring_distance();
-  // Several positions at depth 0 can differ in parity, even in a bipartite space.
-  input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
-  input->finds_smallest_goal = counts_goals && state_.goal_key().empty() && !state_.is_replay();
-  const bool is_past_goal = !state_.goal_key().empty() && state_.depth() > state_.goal_depth();
-  input->is_depth_queried = !counts_goals || (!context_->puzzle.goals.empty() && !is_past_goal);
-  input->collects_goals = counts_goals && context_->invite.options().find_hardest_start();
+  const SearchPhase& phase = get_search_phase(state_);
+  input->step_options = phase.get_step_options(state_, context_->puzzle, *context_->space);
+  if (state_.is_replay()) return input;
   input->samples_neighbors =
-      !context_->puzzle.goals.empty() && is_sampling_round(state_) && !state_.is_replay();
-  if (context_->invite.options().max_positions() != 0 && counts_goals && !state_.is_replay()) {
-    input->position_limit = std::make_shared<PositionLimit>(
-        context_->invite.options().max_positions(),
-        count_limited_positions(state_, context_->invite.options(), state_.depth()),
-        context_->space->get_key_word_count(), context_->node.memory_accountant);
+      phase.retains_depths(state_, context_->puzzle) && is_sampling_round(state_);
+  const std::uint64_t max_positions = context_->invite.options().max_positions();
+  if (max_positions == 0) return input;
+  if (const auto count = phase.count_limited_positions(state_, state_.depth())) {
+    input->position_limit = std::make_shared<PositionLimit>(max_positions, *count,
+                                                            context_->space->get_key_word_count(),
+                                                            context_->node.memory_accountant);
   }
   return input;
 }
@@ -176,7 +173,7 @@ bool MemberTable::is_choice_due() const {
   return static_cast<RepresentationKind>(state_.representation_kind()) ==
              RepresentationKind::kAuto &&
          !state_.is_replay() && state_.representation_id() == 0 &&
-         !state_.is_measuring_distance() &&
+         get_search_phase(state_).allows_conversion() &&
          (state_.depth() == context_->node.tuning.conversion_depth ||
           context_->prepared->catalog.is_choice_due(
               {histogram.data(), histogram.data() + histogram.size()}, state_.progress(),

@@ -155,7 +155,7 @@ void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result)
     output.read_digests[kPreviousRole] = {};
     // Without parity, a late position can be a neighbor of the same depth that the lookahead
     // accepted.
-    if (!input.has_parity && !output.runs[kPreviousRole].empty()) {
+    if (!input.step_options.has_parity && !output.runs[kPreviousRole].empty()) {
       record_probe("engine.correct_lookahead");
       clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
       output.runs[kAcceptedRole] =
@@ -187,7 +187,7 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
                                       std::span<const std::uint64_t> histogram) {
   const auto& options = input.context->invite.options();
   const std::uint64_t limit = options.max_positions() == 0 ? UINT64_MAX : options.max_positions();
-  if (!options.solution_only()) return limit;
+  if (!input.step_options.ends_at_goal) return limit;
   // Such a search can end at any depth, so it risks only as much time as it has already spent.
   return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
 }
@@ -225,7 +225,8 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
           ? catalog.choose_small_matrices()
           : catalog.choose_next(
                 task.histogram, estimate_position_limit(input, task.histogram), task.machine_count,
-                input.finds_smallest_goal && !input.context->puzzle.goals.empty(), stop_token);
+                input.step_options.finds_smallest_goal && !input.context->puzzle.goals.empty(),
+                stop_token);
   if (choice == RepresentationChoice()) return;
   report_choice(choice, catalog, result.summary);
   const LoadProfile table_loads =

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/algorithm/search_phase.h"
 #include "engine/balance/load_profile.h"
 #include "engine/log/log_entry.h"
 #include "engine/protocol/exchange_grid.h"
@@ -28,10 +29,7 @@ struct RoundInput {
   std::uint64_t depth = 0;
   std::uint64_t representation_id = 0;
   std::shared_ptr<const PartitionMap> output_map;
-  bool has_parity = false;  // See StepInput.
-  bool finds_smallest_goal = false;
-  bool is_depth_queried = true;
-  bool collects_goals = false;
+  StepOptions step_options;
   bool samples_neighbors = false;
   bool compresses_routed_runs = false;
   bool caches_output = false;  // See TaskResult::sent_runs.

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "engine/protocol/engine.pb.h"
+#include "jobs/search_service.h"
+#include "search/moves/position_space.h"
+
+namespace neroli {
+
+// What a phase requests from the steps of one depth. StepInput describes the fields.
+struct StepOptions {
+  bool has_parity = false;
+  bool finds_smallest_goal = false;
+  bool is_depth_queried = true;
+  bool collects_goals = false;
+  bool ends_at_goal = false;
+};
+
+// The rules of one breadth-first search of a job: its seeds, what its steps compute, the depths
+// that it retains, when it stops, and what follows it.
+//
+// A phase has no data members. Its parameters are the fields of state.phase, which is part of the
+// history ID, and its results are other fields of the state. Every member must derive the same
+// state, so no function may depend on the node, a clock or floating-point arithmetic.
+class SearchPhase {
+ public:
+  virtual ~SearchPhase() = default;
+
+  // Returns the action of the round that writes the candidates of depth 0.
+  [[nodiscard]] virtual wire::RoundAction get_seed_action() const = 0;
+
+  // Returns true if a step may be followed by a conversion to another representation.
+  [[nodiscard]] virtual bool allows_conversion() const = 0;
+
+  // A replay passes the result of create_replay_state, so options that change a step's runs must
+  // follow from state.phase and state.depth.
+  [[nodiscard]] virtual StepOptions get_step_options(const wire::SearchState& state,
+                                                     const Puzzle& puzzle,
+                                                     const PositionSpace& space) const = 0;
+
+  // Returns true if the solution trace can need state.depth.
+  [[nodiscard]] virtual bool retains_depths(const wire::SearchState& state,
+                                            const Puzzle& puzzle) const = 0;
+
+  // Adds the counts and the goals that the step of state.depth has found to `state`.
+  virtual void apply_step_results(wire::SearchState& state, const wire::RoundSummary& summary,
+                                  const PositionSpace& space) const = 0;
+
+  // Returns the counted positions to which max_positions applies, or nothing if it does not apply
+  // to this phase. The phase is known to reach `last_depth`.
+  [[nodiscard]] virtual std::optional<std::uint64_t> count_limited_positions(
+      const wire::SearchState& state, std::uint64_t last_depth) const = 0;
+
+  // Returns true if the phase ends although positions remain to be expanded.
+  [[nodiscard]] virtual bool has_reached_target(const wire::SearchState& state) const = 0;
+
+  // Sets the action that follows the last step, or begins the next phase.
+  virtual void end_phase(wire::SearchState& state) const = 0;
+
+  // Sets the histograms of `progress` to the depths whose counts are final.
+  virtual void fill_progress(const wire::SearchState& state, SearchProgress& progress) const = 0;
+
+  // Sets the counts of `outcome`, and its fields that only this phase computes.
+  // Precondition: the search is complete, and this was its last phase.
+  virtual void fill_outcome(const wire::SearchState& state, const PositionSpace& space,
+                            SearchOutcome& outcome) const = 0;
+};
+
+// Returns the rules of state.phase.
+const SearchPhase& get_search_phase(const wire::SearchState& state);
+
+// Returns the phase with which a job with `options` begins.
+wire::Phase choose_first_phase(const stored::JobOptions& options);
+
+// Makes the next round write the seeds of `phase`. That round resets state.depth.
+void begin_phase(wire::SearchState& state, const wire::Phase& phase);
+
+}  // namespace neroli
