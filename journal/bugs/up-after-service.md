@@ -1,5 +1,7 @@
 # `cluster up` started a job store that was older than the service's
 
+[`data_dir`](../one-data-directory.md) has since replaced these fixes and their tests.
+
 **Found by** a model that tested 0.4.1 before its release.
 
 **Symptom.** Nodes ran under `cluster up`, then under systemd, and then under `up` again. They were healthy, and the jobs of the services

@@ -23,7 +23,8 @@ struct ClusterOptions {
   std::uint16_t base_port = 0;  // 0: the default.
   std::string ssh_config_file;
   std::string remote_directory;
-  std::vector<NodeId> node_ids;  // Empty: all nodes.
+  std::filesystem::path data_parent_directory;  // If not empty, node I has the data_dir PATH/I.
+  std::vector<NodeId> node_ids;                 // Empty: all nodes.
   std::size_t restart_batch_size = 1;
   std::set<std::string> rotated_credentials;
   std::string token_name;

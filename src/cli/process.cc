@@ -11,6 +11,7 @@
 #include <atomic>
 #include <boost/algorithm/string/replace.hpp>
 #include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <system_error>
 
@@ -84,6 +85,12 @@ ProcessResult run_process(std::vector<std::string> arguments,
   std::string text(lseek(output.get(), 0, SEEK_END), '\0');
   check_system_call(static_cast<int>(pread(output.get(), text.data(), text.size(), 0)), "pread");
   return {.has_succeeded = wait_status == 0, .output = std::move(text)};
+}
+
+void terminate_on_signal(int signal_number) {
+  constexpr int kSignalExitBase = 128;
+  const auto exit_process = +[](int number) { _exit(kSignalExitBase + number); };
+  std::ignore = std::signal(signal_number, getpid() == 1 ? exit_process : SIG_DFL);
 }
 
 std::string describe_wait_status(int wait_status) {

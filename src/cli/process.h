@@ -39,6 +39,10 @@ struct ProcessResult {
 ProcessResult run_process(std::vector<std::string> arguments,
                           const std::filesystem::path& input_file = "/dev/null");
 
+// Makes `signal_number` end this process. PID 1, for which the kernel ignores the default action,
+// exits with 128 + `signal_number`. Async-signal-safe.
+void terminate_on_signal(int signal_number);
+
 // Describes a status from waitpid, such as "exit status 2".
 std::string describe_wait_status(int wait_status);
 

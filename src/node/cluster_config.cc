@@ -42,7 +42,7 @@ std::string get_string(const toml::table& table, std::string_view key,
 }
 
 NodeConfig parse_node(const toml::table& table) {
-  reject_unknown_keys(table, {"id", "peer_address", "http_address", "machine"});
+  reject_unknown_keys(table, {"id", "peer_address", "http_address", "machine", "data_dir"});
   const std::int64_t id = table["id"].value_exact<std::int64_t>().value_or(-1);
   if (id < 0 || id >= std::int64_t{kMaxNodeCount}) {
     throw InputError(fmt::format("line {}: `id` must be an integer from 0 to {}",
@@ -53,6 +53,7 @@ NodeConfig parse_node(const toml::table& table) {
   node.peer_address = parse_network_address(get_string(table, "peer_address"));
   node.http_address = parse_network_address(get_string(table, "http_address"));
   node.machine = get_string(table, "machine");
+  node.data_directory = get_string(table, "data_dir", "");
   return node;
 }
 
@@ -160,6 +161,11 @@ void validate_node_configs(const std::vector<NodeConfig>& nodes) {
       }
     }
   }
+}
+
+std::filesystem::path get_data_directory(const NodeConfig& node) {
+  if (node.data_directory.empty()) return fmt::format("node-{}", node.id);
+  return node.data_directory;
 }
 
 bool uses_https(const NodeConfig& node) { return !is_loopback_host(node.http_address.host); }

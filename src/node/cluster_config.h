@@ -32,10 +32,13 @@ struct NodeConfig {
   NetworkAddress peer_address;
   NetworkAddress http_address;
   std::string machine;  // The failure domain.
+  // The value of `data_dir`, or empty. It is absolute, or relative to the directory of cluster.toml
+  // on the node's machine.
+  std::filesystem::path data_directory{};
   bool operator==(const NodeConfig&) const = default;
 };
 
-// A validated cluster.toml. It holds no secret, and every path is absolute.
+// A validated cluster.toml. It holds no secret, and the path of each file is absolute.
 struct ClusterConfig {
   // A hash of `cluster_nonce` and the set of node IDs. Addresses and machines can change under it.
   std::uint64_t cluster_id = 0;
@@ -63,6 +66,9 @@ void validate_node_count(std::size_t node_count);
 
 // Throws InputError unless the IDs are 0 to N-1 in order and no two addresses are equal.
 void validate_node_configs(const std::vector<NodeConfig>& nodes);
+
+// Returns the node's data_directory, or by default node-ID.
+std::filesystem::path get_data_directory(const NodeConfig& node);
 
 // Returns true unless the node's HTTP address is a loopback address.
 bool uses_https(const NodeConfig& node);

@@ -132,6 +132,23 @@ TEST_F(ClusterConfigTest, ClusterIdCoversTheNodeIdsButNotTheAddresses) {
   EXPECT_NE(load_text(format_node(0, 10)).cluster_id, cluster_id);
 }
 
+TEST_F(ClusterConfigTest, SettingDataDirectoriesKeepsTheClusterIdAndTheOtherLines) {
+  const std::string text = format_node(2, 30) + "data_dir = '/old'\n# A comment\n" +
+                           format_node(1, 20) + format_node(0, 10);
+  const std::string new_text = set_data_directories(text, {{1, "a \"b\"\n"}, {2, "/new"}});
+  EXPECT_THAT(new_text, HasSubstr("# A comment\n" + format_node(1, 20)));
+  const ClusterConfig config = load_text(new_text);
+  EXPECT_EQ(config.cluster_id, load_text(text).cluster_id);
+  EXPECT_EQ(get_data_directory(config.nodes[0]), "node-0");
+  EXPECT_EQ(get_data_directory(config.nodes[1]), "a \"b\"\n");
+  EXPECT_EQ(get_data_directory(config.nodes[2]), "/new");
+}
+
+TEST_F(ClusterConfigTest, RefusesADataDirectoryThatWouldDamageTheFile) {
+  EXPECT_THROW(set_data_directories(format_node(0, 10), {{0, "/\xff"}}), InputError);
+  EXPECT_THROW(set_data_directories("nodes = [{id = 0}]", {{0, "/data"}}), InputError);
+}
+
 TEST_F(ClusterConfigTest, NamesTheCauseOfAnError) {
   expect_error("", "[[nodes]]");
   expect_error("nodes = []", "[[nodes]]");

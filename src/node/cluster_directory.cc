@@ -1,7 +1,8 @@
 #include "node/cluster_directory.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <set>
@@ -35,8 +36,24 @@ std::string format_config(const std::vector<NodeConfig>& nodes) {
                         node.id, format_network_address(node.peer_address),
                         format_network_address(node.http_address),
                         format_key_value("machine", node.machine));
+    if (!node.data_directory.empty()) {
+      text += format_key_value("data_dir", node.data_directory) + "\n";
+    }
   }
   return text;
+}
+
+// Changes one element of `lines`, so that the line numbers of other tables stay valid.
+void set_data_directory_line(const toml::table& table, const std::string& directory,
+                             std::vector<std::string>& lines) {
+  const std::string line = format_key_value("data_dir", directory);
+  if (const toml::node* const value = table.get("data_dir")) {
+    lines.at(value->source().begin.line - 1) = line;
+    return;
+  }
+  toml::source_index last_line = 0;
+  for (const auto& [key, value] : table) last_line = std::max(last_line, value.source().end.line);
+  lines.at(last_line - 1) += "\n" + line;
 }
 
 }  // namespace
@@ -68,6 +85,32 @@ std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>&
   }
   validate_node_configs(nodes);
   return nodes;
+}
+
+std::string set_data_directories(const std::string& config_text,
+                                 const std::map<NodeId, std::filesystem::path>& directories) {
+  std::vector<std::string> lines;
+  std::istringstream stream(config_text);
+  for (std::string line; std::getline(stream, line);) lines.push_back(line);
+  std::string cause = "each node needs a [[nodes]] table with one key per line";
+  try {
+    toml::table root = toml::parse(config_text);
+    toml::array* const nodes = root["nodes"].as_array();
+    if (nodes != nullptr && nodes->is_array_of_tables()) {
+      for (toml::node& node : *nodes) {
+        toml::table& table = *node.as_table();
+        const auto entry = directories.find(table["id"].value_or(NodeId{kMaxNodeCount}));
+        if (entry == directories.end()) continue;
+        set_data_directory_line(table, entry->second, lines);
+        table.insert_or_assign("data_dir", entry->second.string());
+      }
+      std::string new_text = fmt::format("{}\n", fmt::join(lines, "\n"));
+      if (toml::parse(new_text) == root) return new_text;
+    }
+  } catch (const toml::parse_error& error) {
+    cause = error.description();
+  }
+  throw InputError(fmt::format("cannot set `data_dir` in {}: {}", kClusterConfigFileName, cause));
 }
 
 std::string generate_credential() { return generate_random_hex(32); }

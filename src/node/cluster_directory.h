@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,11 @@ std::vector<NodeConfig> create_local_node_configs(std::size_t node_count, std::u
 // has the ports base_port + 2k and base_port + 2k + 1. Throws InputError.
 std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>& hosts,
                                                  std::uint16_t base_port);
+
+// Returns `config_text`, a cluster.toml, with the `data_dir` of the nodes in `directories` set. All
+// other lines stay. Throws InputError if that is impossible, as in an inline table.
+std::string set_data_directories(const std::string& config_text,
+                                 const std::map<NodeId, std::filesystem::path>& directories);
 
 // Returns a random token or secret.
 std::string generate_credential();

@@ -98,7 +98,7 @@ void DataDirectory::bind_directory() {
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
   static const std::regex kEntryNames(fmt::format(
-      R"(identity(\.copy)?|positions|has-jobs|service-stamp|jobs\.db{})", kStoreSuffixPattern));
+      R"(identity(\.copy)?|positions|cluster-[0-9a-f]{{16}}|jobs\.db{})", kStoreSuffixPattern));
   if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
   return std::ranges::any_of(

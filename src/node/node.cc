@@ -122,8 +122,7 @@ void Node::open_record_store() {
   const auto task = std::make_shared<std::packaged_task<void()>>([this] {
     request_low_thread_latency();  // The other threads inherit this from the event thread.
     record_store_.set_store(open_sqlite_record_store(
-        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
-        options_.on_first_record, options_.on_written));
+        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); }));
   });
   store_open_result_ = task->get_future();
   record_executor_.submit_work([task] { (*task)(); }, nullptr);

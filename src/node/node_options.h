@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <optional>
 
 #include "engine/resources/memory_plan.h"
@@ -35,9 +34,6 @@ struct NodeOptions {
   // Listening TCP sockets that the node takes over instead of binding its configured addresses.
   std::optional<int> peer_listener_descriptor;
   std::optional<int> http_listener_descriptor;
-  // For both, see open_sqlite_record_store.
-  std::function<void()> on_first_record;
-  std::function<void()> on_written;
 };
 
 // Returns `options` with every default filled in, and memory_limit_bytes lowered to fit the address

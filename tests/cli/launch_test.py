@@ -20,7 +20,6 @@ from support import (
     CommandTest,
     find_processes,
     run_tests,
-    wait_until,
 )
 
 
@@ -150,18 +149,17 @@ class ReloadingOldNodeHandler(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(status).encode())
 
 
-class EarlierReleaseTest(CommandTest):
+class EarlierReleaseTest(ServiceCase):
     def setUp(self):
         super().setUp()
         self.run_cluster("init", "--local", 3, *NODE_RESOURCES)
 
     def test_reload_does_not_end_a_process_without_a_sighup_handler(self):
-        with (self.directory / "main/node-0.pid").open("w") as pid_file:
-            fcntl.flock(pid_file, fcntl.LOCK_EX)
-            with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
-                print(process.pid, file=pid_file, flush=True)
-                self.assertIn("cannot reload", self.run_cluster("reload", expected_status=3).stderr)
-        self.assertEqual(process.returncode, 0)
+        with self.lock_pid_file() as pid_file:
+            process = self.start_mock_node(pid_file)
+        self.assertIn("cannot reload", self.run_cluster("reload", expected_status=3).stderr)
+        process.stdin.close()
+        self.assertEqual(process.wait(), 0)
 
     def test_restart_checks_the_wire_protocol_again_after_the_reload(self):
         self.addCleanup(self.run_cluster, "down")
@@ -189,11 +187,8 @@ class EarlierReleaseTest(CommandTest):
 
     def test_restart_upgrades_a_release_that_can_load_no_new_token(self):
         self.addCleanup(self.run_cluster, "down")
-        with (self.directory / "main/node-0.pid").open("w") as pid_file:
-            fcntl.flock(pid_file, fcntl.LOCK_EX)
-            process = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=pid_file)
-            self.enterContext(process)
-            print(process.pid, file=pid_file, flush=True)
+        with self.lock_pid_file() as pid_file:
+            self.start_mock_node(pid_file)
         self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
 
 
@@ -219,23 +214,14 @@ class ServiceTest(ServiceCase):
 
     def test_process_that_replaces_a_stopping_node_gets_sigterm(self):
         self.run_cluster("init", "--local", 1)
-        path = self.directory / "main/node-0.pid"
-        with path.open("w") as pid_file:
-            fcntl.flock(pid_file, fcntl.LOCK_EX)
-            # Both processes hold the lock, as those of a concurrent `up` would in turn.
-            first, second = (
-                self.enterContext(subprocess.Popen(["sleep", "100"], stdout=pid_file))
-                for _ in range(2)
+        # Both processes hold the lock, as those of a concurrent `up` would in turn.
+        with self.lock_pid_file() as pid_file:
+            first = self.start_mock_node(pid_file)
+            command = self.enterContext(
+                subprocess.Popen([BINARY, "cluster", "down", "--dir", self.directory / "main"])
             )
-        self.addCleanup(first.kill)
-        self.addCleanup(second.kill)
-        path.write_text(f"{first.pid}\n")
-        command = self.enterContext(
-            subprocess.Popen([BINARY, "cluster", "down", "--dir", path.parent])
-        )
-        first.wait()
-        with path.open("r+") as pid_file:
-            pid_file.write(f"{second.pid}\n")
+            first.wait()
+            second = self.start_mock_node(pid_file)
         self.assertEqual(second.wait(), -signal.SIGTERM)
         self.assertEqual(command.wait(), 0)
 
@@ -264,102 +250,33 @@ class ServiceTest(ServiceCase):
             pid_file.write(b"99999999\n")
         self.assertEqual(command.wait(), 0)
 
-    def test_up_does_not_replace_a_node_whose_peers_may_hold_jobs(self):
-        self.run_cluster("init", "--local", 3)
-        self.addCleanup(self.run_cluster, "down")
-        process = self.start_process(
-            "node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data"
-        )
-        wait_until((self.directory / "main/node-0.started").exists, "the node has started")
-        process.kill()
-        process.wait()
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
-    def test_running_node_is_recorded_beside_a_start_marker(self):
-        self.run_cluster("init", "--local", 3)
-        self.start_process("node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data")
-        wait_until((self.directory / "main/node-0.started").exists, "the node has started")
-
-        def has_recorded_start():
-            self.get_cluster_output("status")
-            return json.loads((self.directory / "main/launch.json").read_text())["has_started"]
-
-        wait_until(has_recorded_start, "launch.json has has_started")
-
-    def test_up_does_not_replace_a_node_with_jobs_beside_a_running_one(self):
-        self.run_cluster("init", "--local", 2, *NODE_RESOURCES)
-        self.addCleanup(self.run_cluster, "down")
-        self.start_process("node", "--config", "main/cluster.toml", "--id", 1, "--data-dir", "peer")
-        self.run_unmanaged_node("solve", PARKING, "--timeout", 60)
-        self.assertIn("node-0.has-jobs", self.run_cluster("up", expected_status=2).stderr)
-        (self.directory / "main/node-0.has-jobs").unlink()
-        self.run_cluster("up")
-
-    def run_unmanaged_node(self, *client_arguments):
-        """Runs one client command on a node whose data `cluster up` does not use."""
-        process = self.start_process(
-            "node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data"
-        )
-        self.run_neroli(*client_arguments, "--config", "main/cluster.toml")
-        process.kill()
-        process.wait()
-
-    def test_up_does_not_replace_nodes_that_no_command_has_seen(self):
-        self.run_cluster("init", "--local", 1)
-        self.addCleanup(self.run_cluster, "down")
-        self.run_unmanaged_node("solve", PARKING)
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
-
-    def test_up_does_not_replace_a_node_that_started_with_jobs(self):
-        self.run_cluster("init", "--local", 1)
-        self.addCleanup(self.run_cluster, "down")
-        self.run_unmanaged_node("solve", PARKING)
-        (self.directory / "main/node-0.has-jobs").unlink()
-        self.run_unmanaged_node("jobs")
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
-
-    def test_up_refuses_a_store_that_is_older_than_the_job_marker(self):
-        self.run_cluster("up", "--local", 1, *NODE_RESOURCES)
-        self.addCleanup(self.run_cluster, "down")
-        self.run_cluster("down")
-        self.run_unmanaged_node("solve", PARKING)
-        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
-        (self.directory / "main/node-0").rename(self.directory / "outdated")
-        (self.directory / "data").rename(self.directory / "main/node-0")
-        self.run_cluster("up")
-        self.assertIn("complete", self.run_neroli("jobs", "--config", "main/cluster.toml").stdout)
-
-    def test_up_refuses_an_outdated_store_that_is_newer_than_the_job_marker(self):
-        self.run_cluster("up", "--local", 1, *NODE_RESOURCES)
-        self.addCleanup(self.run_cluster, "down")
-        self.run_cluster("down")
-        self.run_unmanaged_node("solve", PARKING)
-        (self.directory / "main/node-0/jobs.db").touch()
-        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
-        settings = json.loads((self.directory / "main/launch.json").read_text())
-        self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
-        self.run_cluster("up")
-        self.run_cluster("restart")
-
-    def test_up_compares_the_job_marker_with_the_log_of_a_linked_store(self):
+class UnrelatedProcessTest(ServiceCase):
+    def setUp(self):
+        super().setUp()
         self.run_cluster("init", "--local", 1, *NODE_RESOURCES)
-        self.addCleanup(self.run_cluster, "down")
-        (self.directory / "data").mkdir()
-        (self.directory / "data/jobs.db").symlink_to(self.directory / "target.db")
-        options = ("--config", "main/cluster.toml")
-        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
-        self.run_neroli("solve", PARKING, *options)
-        process.kill()
-        process.wait()
-        (self.directory / "data").rename(self.directory / "main/node-0")
-        self.run_cluster("up")
-        self.assertIn("complete", self.run_neroli("jobs", *options).stdout)
 
-    def test_up_replaces_a_node_that_never_held_a_job(self):
-        self.run_cluster("init", "--local", 1)
-        self.addCleanup(self.run_cluster, "down")
-        self.run_unmanaged_node("jobs")
+    def test_process_with_the_number_in_a_locked_pid_file_gets_no_signal(self):
+        """The lock is that of a node on another machine or in another PID namespace."""
+        # This process even has the arguments of a node, and a pid file of that name.
+        with self.write_file("other/node-0.pid", "").open("w") as other_file:
+            process = self.start_mock_node(other_file, 'trap "exit 1" HUP')
+        with self.lock_pid_file() as pid_file:
+            print(process.pid, file=pid_file, flush=True)
+            self.run_cluster("reload", expected_status=None)
+            self.assertIn("PID namespace", self.run_cluster("down", expected_status=3).stderr)
+        self.assertTrue((self.directory / "main/node-0.pid").exists())
+        process.stdin.close()
+        self.assertEqual(process.wait(), 0)
+
+    def test_reader_of_the_pid_file_gets_no_signal(self):
         self.run_cluster("up")
+        command = ["sh", "-c", "exec 3<main/node-0.pid; echo; exec cat"]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(command, cwd=self.directory, **pipes) as process:
+            process.stdout.readline()
+            self.run_cluster("down")
+        self.assertEqual(process.returncode, 0)
 
 
 if __name__ == "__main__":

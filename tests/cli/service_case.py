@@ -1,5 +1,6 @@
 """Nodes that run as neroli@.service runs them, from a copy of the cluster directory."""
 
+import fcntl
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,21 @@ class ServiceCase(CommandTest):
         command = map(str, (BINARY, *arguments, *NODE_RESOURCES))
         process = self.enterContext(subprocess.Popen(command, cwd=self.directory))
         self.addCleanup(process.kill)
+        return process
+
+    def lock_pid_file(self):
+        """Returns the open pid file of node 0, locked as by `cluster up`."""
+        pid_file = (self.directory / "main/node-0.pid").open("w")
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        return pid_file
+
+    def start_mock_node(self, pid_file, setup_command=":"):
+        """Returns a process that holds `pid_file` as a node does, until its input is closed."""
+        self.write_file("node", f"{setup_command}; echo $$ >&3; echo; read -r line || :")
+        command = ["sh", "-c", "exec sh node 3>&2 2>&1"]
+        streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": pid_file}
+        process = self.enterContext(subprocess.Popen(command, cwd=self.directory, **streams))
+        process.stdout.readline()
         return process
 
     def install_local_ssh(self):

@@ -76,7 +76,7 @@ class SshCase(CommandTest):
         shutil.rmtree(self.directory / "ports")
         return nodes[0]["peer_address"].split(":")[1]
 
-    def start_hosts(self, hosts, expected_status=0):
+    def start_hosts(self, hosts, expected_status=0, options=()):
         self.addCleanup(self.run_cluster, "down", expected_status=expected_status)
         return self.run_cluster(
             "up",
@@ -84,6 +84,7 @@ class SshCase(CommandTest):
             *("--base-port", self.select_base_port(len(hosts))),
             *("--ssh-config", "ssh_config", "--remote-dir", self.remote_directory),
             *NODE_RESOURCES,
+            *options,
             expected_status=expected_status,
         )
 

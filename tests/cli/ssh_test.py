@@ -3,6 +3,7 @@
 import fcntl
 import json
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -205,7 +206,7 @@ class SshTest(SshCase):
         self.write_file("client/token", self.run_cluster("add-token", "alice").stdout)
         shutil.copy(self.directory / "main/cluster.toml", self.directory / "client")
         self.wrap_ssh(
-            'case "$*" in *"cluster down"*)\n'
+            'case "$*" in *"TERM KILL"*)\n'
             "  touch stopping; until test -e resume; do sleep 0.05; done\n"
             'esac\nexec "$ssh" "$@"'
         )
@@ -252,11 +253,37 @@ class SshTest(SshCase):
     def test_down_tolerates_a_node_that_ends_just_before_its_stop(self):
         self.start_hosts(HOSTS[:1])
         (process_id,) = find_processes(self.remote_directory)
-        # The node ends between the test of its process and the use of its executable.
+        # The node ends between the test of its process and the signal.
         stop = f"kill {process_id}; while test -e /proc/{process_id}/exe; do sleep 0.1; done;"
-        script = f"$(printf %s \"$1\" | sed 's|then (cd|then {stop} (cd|')"
+        script = f"$(printf %s \"$1\" | sed 's|kill -s $signal|{stop} touch stopped; &|')"
         self.wrap_ssh(f'shift $(($# - 1)); exec sh -c "{script}"')
         self.run_cluster("down")
+        self.assertTrue((self.directory / "stopped").exists())
+
+    def test_down_spares_a_process_that_has_reused_the_listed_process_id(self):
+        self.start_hosts(HOSTS[:1])
+        (process_id,) = find_processes(self.remote_directory)
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+            self.wrap_ssh(f'"$ssh" "$@" | sed s,/{process_id}/,/{process.pid}/,')
+            self.addCleanup((self.directory / "bin/ssh").unlink)
+            self.assertIn("still running", self.run_cluster("down", expected_status=1).stderr)
+        self.assertEqual(process.returncode, 0)
+
+    def test_second_cluster_does_not_stop_nodes_whose_data_is_elsewhere(self):
+        self.start_hosts(HOSTS, options=("--data-dir", self.directory / "disk's"))
+        job_id = self.solve_job()
+        self.assertTrue((self.directory / "disk's/2/jobs.db").exists())
+        self.run_neroli(
+            *("cluster", "init", "--dir", "second", "--ssh-config", "ssh_config"),
+            *("--hosts", "hosts", "--base-port", self.select_base_port(3)),
+            *("--remote-dir", self.remote_directory),
+        )
+        self.run_neroli("cluster", "down", "--dir", "second")
+        self.assertEqual(len(find_processes(self.remote_directory)), 3)
+        self.run_cluster("down")
+        self.assertEqual(find_processes(self.remote_directory), [])
+        self.run_cluster("up")
+        self.assert_job_exists(job_id)
 
     def test_nodes_of_a_deleted_host_directory_restart_and_stop(self):
         self.start_hosts(HOSTS)

@@ -120,3 +120,19 @@ def run_tests():
     if not result.wasSuccessful():
         sys.exit(1)
     sys.exit(SKIPPED_EXIT_STATUS if len(result.skipped) >= result.testsRun else 0)
+
+
+def run_tests_in_namespaces():
+    """Like run_tests, with a private network, PID namespace and /var/lib."""
+    variable = "NEROLI_TEST_HAS_NAMESPACE"
+    if variable in os.environ:
+        run_tests()
+    prefix = [
+        *("unshare", "--user", "--map-root-user", "--mount", "--net"),
+        *("--pid", "--mount-proc", "--kill-child", "sh", "-ec"),
+        *('ip link set lo up; mount -t tmpfs tmpfs /var/lib; "$@"; exit', "sh"),
+    ]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        sys.exit(SKIPPED_EXIT_STATUS)
+    command = [*prefix, sys.executable, "-B", *sys.argv]
+    os.execvpe(command[0], command, os.environ | {variable: "1"})

@@ -27,7 +27,6 @@ add_known_bug(representation_restart timing "starting again" representation_rest
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
 add_known_bug(title_read_as_row deterministic "start=..easy" title_read_as_row.py)
-add_known_bug(unreadable_service deterministic "may be outdated" unreadable_service.py)
 add_known_bug(start_on_full_disk timing "disk is full" start_on_full_disk.py)
 add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
 add_known_bug(upgraded_empty_store deterministic "status=503" upgraded_empty_store.py)
@@ -51,7 +50,6 @@ add_known_bug(expired_list_cursor deterministic "cursor has expired" expired_lis
 add_known_bug(resumed_plan_memory timing "peak RSS" resumed_plan_memory.py)
 add_known_bug(queued_job_recovery timing "recovered_count=" queued_job_recovery.py)
 add_known_bug(hints_memory timing "peak_bytes=" hints_memory.py)
-add_known_bug(up_after_service timing "job gets status=404" up_after_service.py)
 add_known_bug(small_job_without_disk timing "small job has failed: .*cannot store"
               small_job_without_disk.py)
 add_known_bug(stop_during_hung_spill timing "has_exited=False" stop_during_hung_spill.py)

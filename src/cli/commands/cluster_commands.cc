@@ -15,9 +15,9 @@
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/data_directories.h"
 #include "cli/launch/ended_job_files.h"
-#include "cli/launch/orphaned_nodes.h"
-#include "cli/launch/service_nodes.h"
+#include "cli/launch/node_processes.h"
 #include "cli/terminal.h"
 #include "node/node_server.h"
 
@@ -81,7 +81,7 @@ bool wait_for_other_majority(const ClusterConfig& config, std::span<const NodeId
 // Returns false, and prints the causes, if a node does not start.
 bool start_nodes(const ManagedCluster& cluster, NodeLauncher& launcher, const Options& options,
                  std::span<const NodeId> node_ids) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   return report_failures(start_stopped_nodes(cluster, launcher, node_ids));
 }
 
@@ -174,23 +174,22 @@ ExitStatus run_node(const Options& options) {
   if (options.worker_address) {
     run_worker_in_foreground(std::move(node_options));
   } else {
-    const auto record_node = std::bind_front(record_unmanaged_node, options.config_file,
-                                             options.node_id, options.data_directory);
-    node_options.on_first_record = [=] { record_node(/*has_jobs=*/true); };
-    if (is_launched_node()) {
-      node_options.on_written =
-          std::bind_front(renew_service_stamp, options.node_id, options.data_directory);
+    // resolve_node_options rejects any other ID.
+    if (options.node_id < node_options.config.nodes.size()) {
+      node_options.data_directory = select_data_directory(
+          options.config_file, node_options.config.nodes[options.node_id], options.data_directory);
     }
     const auto run_server = [&] {
       NodeServer server(node_options);
-      record_node(/*has_jobs=*/false);
+      if (!is_launched_node()) record_foreground_node(node_options);
       server.run_in_foreground();
     };
     try {
       run_server();
     } catch (const StorageError& error) {
       // SQLite reports a full disk or an exceeded quota with several error codes.
-      if (!remove_ended_job_files(node_options.config, options.node_id, options.data_directory))
+      if (!remove_ended_job_files(node_options.config, options.node_id,
+                                  node_options.data_directory))
         throw;
       spdlog::warn("{}; retrying without the position files of ended jobs", error.what());
       run_server();
@@ -251,10 +250,12 @@ ExitStatus run_cluster_restart(const Options& options) {
   }
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  // Finds a refusal, or a host that hangs, while the nodes still serve.
+  require_one_data_directory(cluster, launcher->inspect_stores(node_ids));
   const bool is_partial = node_ids.size() < node_count;
   bool is_incompatible = has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial);
   if (!is_incompatible) {
-    const UniqueDescriptor lock = lock_cluster_directory(options);
+    const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
     validate_credentials(cluster);
     // A node that starts with a new secret or token must find the others with the same.
     bool has_old_release = false;
@@ -271,8 +272,6 @@ ExitStatus run_cluster_restart(const Options& options) {
     if (is_partial) throw InputError(kIncompatibleNodesMessage);
     print_warning("the wire protocol version changes, so all nodes restart at once");
     validate_credentials(cluster);
-    // Finds a host that hangs while the other nodes still serve.
-    launcher->inspect_stores(node_ids);
     return restart_nodes(cluster, *launcher, options, node_ids);
   }
   ExitStatus final_status = ExitStatus::kSuccess;

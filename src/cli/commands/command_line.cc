@@ -341,16 +341,19 @@ class CommandLineParser {
     CLI::App& node = add_command(app_, "node", run_node, "Run one node in the foreground");
     add_count_option(node, "--id", options_.node_id, 0, kMaxNodeCount - 1, "The node's ID")
         ->required();
+    node.add_option("--data-dir", options_.data_directory,
+                    "The data directory (default: the node's data_dir in cluster.toml)")
+        ->check([](const std::string& text) { return text.empty() ? "the path is empty" : ""; });
     CLI::App& worker = add_command(app_, "worker", run_node,
                                    "Run a machine that only searches, in the foreground");
     add_parsed_option(
         worker, "--address", "HOST:PORT", "Where its peers reach the worker",
         [this](const std::string& text) { options_.worker_address = parse_network_address(text); })
         ->required();
+    worker.add_option("--data-dir", options_.data_directory, "The data directory")->required();
     for (CLI::App* app : {&node, &worker}) {
       app->add_option("--config", options_.config_file, "The cluster.toml");
       use_config_variable(*app);
-      app->add_option("--data-dir", options_.data_directory, "The data directory")->required();
       add_parsed_option(*app, "--bind", "HOST[:PORT]", "Listen here instead of at the peer address",
                         [this](const std::string& text) {
                           options_.bind_address = is_valid_host(text) ? NetworkAddress{text, 0}
@@ -407,6 +410,11 @@ class CommandLineParser {
           ->check(CLI::ExistingFile);
       app->add_option("--remote-dir", cluster.remote_directory,
                       "The directory on each host (default: neroli-CLUSTER_ID in the home)");
+      add_parsed_option(*app, "--data-dir", "PATH", "Node I keeps its data in PATH/I",
+                        [&cluster](const std::string& text) {
+                          if (!text.starts_with('/')) throw InputError("the path must be absolute");
+                          cluster.data_parent_directory = text;
+                        });
     }
     for (CLI::App* app : {&init, &up, &restart}) add_resource_options(*app);
     for (CLI::App* app : {&up, &down, &restart, &reload}) {

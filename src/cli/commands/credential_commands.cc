@@ -53,12 +53,12 @@ void rotate_main_token(const ManagedCluster& cluster) {
 }  // namespace
 
 ExitStatus run_cluster_reload(const Options& options) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   return reload_credentials(open_reloadable_cluster(options), options);
 }
 
 ExitStatus run_cluster_rotate(const Options& options) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   const ManagedCluster cluster = open_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::set<std::string>& credentials = options.cluster.rotated_credentials;
@@ -80,7 +80,7 @@ ExitStatus run_cluster_rotate(const Options& options) {
 }
 
 ExitStatus run_cluster_add_token(const Options& options) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   const ManagedCluster cluster = open_reloadable_cluster(options);
   ApiTokens tokens = read_client_tokens(cluster.config);
   const auto token = tokens.try_emplace(options.cluster.token_name, generate_credential()).first;
@@ -90,7 +90,7 @@ ExitStatus run_cluster_add_token(const Options& options) {
 }
 
 ExitStatus run_cluster_revoke_token(const Options& options) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   const ManagedCluster cluster = open_reloadable_cluster(options);
   ApiTokens tokens = read_client_tokens(cluster.config);
   const auto entry = tokens.extract(options.cluster.token_name);

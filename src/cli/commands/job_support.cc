@@ -89,8 +89,7 @@ bool is_cluster_entry(const std::filesystem::path& path, const std::filesystem::
   std::error_code error;
   return is_regular_file(config_file, error) &&
          (includes_file(list_cluster_files(config_file), output_path) ||
-          std::regex_match(path.filename().string(),
-                           std::regex(R"(node-\d{1,4}\.(pid|log|started|has-jobs))")));
+          std::regex_match(path.filename().string(), std::regex(R"(node-\d{1,4}\.(pid|log))")));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <exception>
 #include <string_view>
@@ -32,6 +33,10 @@ void reserve_standard_descriptors() {
 ExitStatus run_program(int argument_count, const char* const* arguments) {
   try {
     reserve_standard_descriptors();
+    // Any other process keeps an inherited SIG_IGN.
+    if (getpid() == 1) {
+      for (const int signal_number : {SIGINT, SIGTERM}) terminate_on_signal(signal_number);
+    }
     const std::optional<Invocation> invocation = parse_command_line(argument_count, arguments);
     if (!invocation) return ExitStatus::kSuccess;
     raise_descriptor_limit();  // A temporary cluster holds two listening sockets per node.

@@ -62,6 +62,11 @@ bool apply_launch_options(const Options& options, LaunchSettings& settings) {
   return has_option;
 }
 
+std::filesystem::path get_requested_data_directory(const ClusterOptions& options, NodeId node_id) {
+  if (options.data_parent_directory.empty()) return {};
+  return options.data_parent_directory / std::to_string(node_id);
+}
+
 void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) {
   const std::vector<NodeConfig>& nodes = cluster.config.nodes;
   bool is_equal = options.base_port == 0 || options.base_port == nodes.front().peer_address.port;
@@ -73,10 +78,15 @@ void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) 
         std::ranges::equal(read_hosts_file(options.hosts_file, cluster.settings), nodes, {}, {},
                            [](const NodeConfig& node) { return node.peer_address.host; });
   }
+  if (!options.data_parent_directory.empty()) {
+    is_equal &= std::ranges::all_of(nodes, [&](const NodeConfig& node) {
+      return node.data_directory == get_requested_data_directory(options, node.id);
+    });
+  }
   if (!is_equal) {
     throw InputError(fmt::format(
-        "{} has a cluster of {} nodes that differs from the given --local, --hosts or --base-port: "
-        "omit those options, or use a new --dir",
+        "{} has a cluster of {} nodes that differs from the given --local, --hosts, --base-port "
+        "or --data-dir: omit those options, or use a new --dir",
         options.directory, nodes.size()));
   }
 }
@@ -144,6 +154,9 @@ ManagedCluster create_managed_cluster(const Options& options) {
     throw InputError(fmt::format("pass --local N or --hosts FILE to create a cluster in {}",
                                  cluster_options.directory));
   }
+  for (NodeConfig& node : nodes) {
+    node.data_directory = get_requested_data_directory(cluster_options, node.id);
+  }
   cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
   apply_launch_options(options, cluster.settings);
   cluster.settings.records_start = true;
@@ -181,15 +194,16 @@ ManagedCluster open_running_cluster(const Options& options) {
                                       : open_managed_cluster(options);
 }
 
-UniqueDescriptor lock_cluster_directory(const Options& options) {
-  const std::string& directory = options.cluster.directory;
+UniqueDescriptor lock_cluster_directory(const std::filesystem::path& directory, bool reports_wait) {
   UniqueDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.get() < 0) {
-    throw InputError(fmt::format("cannot open the cluster directory {}: {}", directory,
+    throw InputError(fmt::format("cannot open the cluster directory {}: {}", directory.string(),
                                  std::generic_category().message(errno)));
   }
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    print_warning(fmt::format("waiting for another `cluster` command on {}", directory));
+    if (reports_wait) {
+      print_warning(fmt::format("waiting for another `cluster` command on {}", directory.string()));
+    }
     check_system_call(flock(lock.get(), LOCK_EX), "flock");
   }
   return lock;

@@ -20,9 +20,10 @@ ManagedCluster open_managed_cluster(const Options& options);
 // settings, so launch.json is not read.
 ManagedCluster open_running_cluster(const Options& options);
 
-// Waits until no other command holds the lock on --dir, and returns it. A command that changes or
-// copies credentials holds it from reading them until the nodes have them.
-UniqueDescriptor lock_cluster_directory(const Options& options);
+// Waits until no other command holds the lock on `directory`, and returns it. A command that
+// changes or copies credentials holds it from reading them until the nodes have them.
+UniqueDescriptor lock_cluster_directory(const std::filesystem::path& directory,
+                                        bool reports_wait = true);
 
 // Returns the distinct nodes of --id, or all nodes.
 std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptions& options);

@@ -3,42 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
 #include "cli/launch/cluster_setup.h"
-#include "cli/launch/service_nodes.h"
-#include "net/openssl_support.h"
+#include "cli/launch/data_directories.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 namespace {
 
-constexpr std::string_view kStartMarkerSuffix = ".started";
-
 bool may_have_started(const ManagedCluster& cluster) {
   const LaunchSettings& settings = cluster.settings;
   if (settings.has_started) return *settings.has_started;
-  // Without the record, only nodes on this machine leave evidence in the directory.
+  // Earlier releases leave no such record, but some file node-* once a node has run here.
   if (!settings.records_start && settings.uses_ssh) return true;
-  const auto count_node_files =
-      [names = list_directory_names(cluster.directory)](std::string_view suffix) {
-        return std::ranges::count_if(names, [&](const std::string& name) {
-          return name.starts_with("node-") && name.ends_with(suffix);
-        });
-      };
-  if (count_node_files(settings.records_start ? kJobMarkerSuffix : "") > 0) return true;
-  // Each job is on a majority, so only a majority without jobs shows that there is none.
-  const auto started_count = count_node_files(kStartMarkerSuffix);
-  return started_count > 0 && 2 * started_count <= std::ssize(cluster.config.nodes);
-}
-
-void record_start(const ManagedCluster& cluster) {
-  LaunchSettings settings = load_launch_settings(cluster.directory);
-  if (std::exchange(settings.has_started, true) != true) {
-    try_save_launch_settings(cluster.directory, settings);
-  }
+  return std::ranges::any_of(list_directory_names(cluster.directory), [&](const std::string& name) {
+    return name.starts_with("node-") && (!settings.records_start || name.ends_with(".started"));
+  });
 }
 
 // Returns true if a host has a job store of `cluster` in `remote_directory`.
@@ -63,55 +45,16 @@ std::string format_empty_start_advice(const ManagedCluster& cluster) {
                      (cluster.directory / kLaunchSettingsFileName).string());
 }
 
-// The services run from a copy of the directory, so only their hosts show that they have run.
-void require_no_service_data(const ManagedCluster& cluster, NodeLauncher& launcher,
-                             std::span<const NodeId> node_ids) {
-  const std::vector<NodeId> service_ids = launcher.find_service_nodes(node_ids);
-  if (service_ids.empty()) return;
-  throw InputError(fmt::format(
-      "node {} has a data directory of systemd in {}{}, which `cluster up` does not use, so it "
-      "would "
-      "start without its jobs. Start the services instead. If that data is obsolete or another "
-      "cluster's, {}",
-      fmt::join(service_ids, ", "), kServiceStateDirectory,
-      cluster.settings.uses_ssh ? " or of `neroli node` (see node-ID.has-jobs on its host)" : "",
-      format_empty_start_advice(cluster)));
-}
-
-// Throws InputError if one of `empty_ids` has run with another data directory. An empty store in
-// its place would count as a lost disk.
-void require_no_other_data(const ManagedCluster& cluster, NodeLauncher& launcher,
-                           std::span<const NodeId> empty_ids) {
-  require_no_service_data(cluster, launcher, empty_ids);
-  for (const NodeId node_id : empty_ids) {
-    const std::filesystem::path marker =
-        cluster.directory / fmt::format("node-{}{}", node_id, kJobMarkerSuffix);
-    if (!exists(marker)) continue;
-    throw InputError(
-        fmt::format("node {} has no job store here, but `neroli node` has stored its jobs in "
-                    "another data directory. "
-                    "Start it that way. If that data is lost, remove {}",
-                    node_id, marker.string()));
+// If `neroli node` has run one node from this directory, the others may have run from copies of it.
+void add_stores_of_copies(const ManagedCluster& cluster, StoreInventory& inventory) {
+  const bool has_foreground_node = std::ranges::any_of(
+      cluster.config.nodes, [](const auto& node) { return node.data_directory.is_absolute(); });
+  if (!has_foreground_node || !may_have_started(cluster) || has_running_node(cluster.config))
+    return;
+  for (const NodeId node_id : inventory.empty_ids) {
+    OtherStore& other_store = inventory.other_stores[node_id];
+    other_store = std::max(other_store, OtherStore::kPossible);
   }
-}
-
-void remove_job_markers(const ManagedCluster& cluster, std::span<const NodeId> node_ids) {
-  for (const NodeId node_id : node_ids) {
-    std::error_code error;
-    remove(cluster.directory / fmt::format("node-{}{}", node_id, kJobMarkerSuffix), error);
-  }
-}
-
-LaunchFailure format_outdated_store_failure(const ManagedCluster& cluster,
-                                            std::span<const NodeId> node_ids) {
-  return fmt::format(
-      "node {} did not start: its job store may be outdated, because systemd or `neroli node` has "
-      "run it with another data directory ({}/ID under systemd). If that directory has a jobs.db, "
-      "start the node that way, or move node-ID away and move the directory in its place. If it "
-      "has none, or is copied already, obsolete or another cluster's, set \"has_started\": false "
-      "in {} to ignore it until it is used again",
-      fmt::join(node_ids, ", "), kServiceStateDirectory,
-      (cluster.directory / kLaunchSettingsFileName).string());
 }
 
 }  // namespace
@@ -123,35 +66,31 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   std::vector<NodeId> stopped_ids(node_ids.begin(), node_ids.end());
   std::erase_if(stopped_ids, [&](NodeId id) { return std::ranges::count(running_ids, id) > 0; });
   StoreInventory inventory = launcher.inspect_stores(stopped_ids);
+  add_stores_of_copies(cluster, inventory);
+  require_one_data_directory(cluster, inventory);
   std::vector<LaunchFailure> failures = std::move(inventory.failures);
   const auto start_nodes = [&](std::span<const NodeId> ids) {
-    // The operator has declared the other data obsolete.
-    if (cluster.settings.has_started == false) remove_job_markers(cluster, ids);
+    record_default_data_directories(cluster, ids);
     std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
   };
-  if (!cluster.settings.has_started && running_ids.empty() && inventory.stored_ids.empty()) {
-    require_no_service_data(cluster, launcher, select_nodes(cluster.config, {}));
-  }
   if (!may_have_started(cluster) && running_ids.empty() && inventory.stored_ids.empty()) {
+    // The services run from a copy of the directory, so only their hosts show that they have run.
+    if (!cluster.settings.has_started && node_ids.size() < cluster.config.nodes.size()) {
+      require_one_data_directory(cluster,
+                                 launcher.inspect_stores(select_nodes(cluster.config, {})));
+    }
     start_nodes(inventory.empty_ids);
     // A new local cluster has no job to serve, and may need another directory for other ports.
     if (!failures.empty() && !cluster.settings.uses_ssh) launcher.stop_nodes(inventory.empty_ids);
-    if (failures.empty() || has_running_node(cluster.config)) record_start(cluster);
+    if (failures.empty() || has_running_node(cluster.config))
+      record_cluster_start(cluster.directory);
     return failures;
   }
-  record_start(cluster);
-  if (cluster.settings.has_started != false) {
-    const std::vector<NodeId> outdated_ids = launcher.find_service_nodes(inventory.stored_ids);
-    for (const NodeId node_id : outdated_ids) std::erase(inventory.stored_ids, node_id);
-    if (!outdated_ids.empty())
-      failures.push_back(format_outdated_store_failure(cluster, outdated_ids));
-  }
+  record_cluster_start(cluster.directory);
   // An empty majority founds a cluster unless it reaches a node that has records.
   start_nodes(inventory.stored_ids);
   if (inventory.empty_ids.empty()) return failures;
   if (has_running_node(cluster.config)) {
-    if (cluster.settings.has_started != false)
-      require_no_other_data(cluster, launcher, inventory.empty_ids);
     start_nodes(inventory.empty_ids);
     return failures;
   }
@@ -170,28 +109,7 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
 
 void record_running_nodes(const ManagedCluster& cluster) {
   if (cluster.settings.has_started != true && has_running_node(cluster.config))
-    record_start(cluster);
-}
-
-void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
-                           const std::filesystem::path& data_directory, bool has_jobs) {
-  const std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
-  std::error_code error;
-  // Invalidates the service stamp, also if the job store is linked into another directory.
-  last_write_time(data_directory, std::chrono::file_clock::now(), error);
-  if (equivalent(path, data_directory, error) ||
-      !exists(config_file.parent_path() / kLaunchSettingsFileName, error)) {
-    return;
-  }
-  // A service's copy of the directory is read-only, so an error is ignored.
-  std::ofstream marker(path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
-  if (!marker || !has_jobs) return;
-  // The random ID identifies this process's data directory, wherever that is moved or copied.
-  // The path lets `cluster up` compare a copy with its source.
-  const std::string marker_id =
-      fmt::format("{} {}", generate_random_hex(16), absolute(data_directory, error).string());
-  std::ofstream(data_directory / kJobMarkerCopyName) << marker_id;
-  marker << marker_id;
+    record_cluster_start(cluster.directory);
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

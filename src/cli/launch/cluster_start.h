@@ -11,19 +11,14 @@ namespace neroli::cli {
 
 // Starts those of `node_ids` that are not running. If nodes of the directory have run before, one
 // without a job store starts only while another node runs, from which it can fetch the jobs.
-// Throws InputError if none does. A node whose job store is outdated fails.
+// Throws InputError if none does, or if require_one_data_directory does.
+// Precondition: the caller holds the lock on the cluster directory.
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
                                                NodeLauncher& launcher,
                                                std::span<const NodeId> node_ids);
 
 // Records that the directory is used if a node runs, also one that systemd has started.
 void record_running_nodes(const ManagedCluster& cluster);
-
-// Records in the directory of `config_file` that a node runs on data which `cluster up` would not
-// find. Skips that if it is no cluster directory, or is not writable. Always updates the
-// modification time of `data_directory`.
-void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
-                           const std::filesystem::path& data_directory, bool has_jobs);
 
 // Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
 // would abandon job stores or running nodes.

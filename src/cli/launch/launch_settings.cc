@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/files.h"
@@ -21,6 +22,7 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
     const auto json = nlohmann::json::parse(read_file(path));
     auto settings = json.get<LaunchSettings>();
     settings.hosts = json.value("hosts", settings.hosts);
+    settings.is_host_copy = json.value("is_host_copy", false);
     settings.records_start = json.contains("has_started");
     if (settings.records_start && !json.at("has_started").is_null()) {
       settings.has_started = json.at("has_started").get<bool>();
@@ -34,6 +36,7 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
 std::string format_launch_settings(const LaunchSettings& settings) {
   nlohmann::json json = settings;
   if (!settings.hosts.empty()) json["hosts"] = settings.hosts;
+  if (settings.is_host_copy) json["is_host_copy"] = true;
   if (settings.records_start) json["has_started"] = nullptr;
   if (settings.has_started) json["has_started"] = *settings.has_started;
   return json.dump(2) + "\n";
@@ -49,6 +52,13 @@ void try_save_launch_settings(const std::filesystem::path& directory,
     save_launch_settings(directory, settings);
   } catch (const InputError& error) {
     print_warning(error.what());
+  }
+}
+
+void record_cluster_start(const std::filesystem::path& directory) {
+  LaunchSettings settings = load_launch_settings(directory);
+  if (std::exchange(settings.has_started, true) != true) {
+    try_save_launch_settings(directory, settings);
   }
 }
 

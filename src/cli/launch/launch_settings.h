@@ -22,6 +22,7 @@ struct LaunchSettings {
   // True once a node has run, and false if the operator says that none has. Unknown (null) in a new
   // directory, whose nodes other programs can start.
   std::optional<bool> has_started;
+  bool is_host_copy = false;   // The ssh launcher has written this directory, and overwrites it.
   bool records_start = false;  // Releases before 0.4.1 do not write has_started.
 };
 
@@ -38,5 +39,8 @@ void save_launch_settings(const std::filesystem::path& directory, const LaunchSe
 // that a full or read-only directory keeps no node from stopping or starting.
 void try_save_launch_settings(const std::filesystem::path& directory,
                               const LaunchSettings& settings);
+
+// Sets has_started, with try_save_launch_settings.
+void record_cluster_start(const std::filesystem::path& directory);
 
 }  // namespace neroli::cli

@@ -5,21 +5,18 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
-#include <charconv>
 #include <csignal>
 #include <fstream>
-#include <optional>
 #include <set>
 #include <thread>
 
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/data_directories.h"
 #include "cli/launch/ended_job_files.h"
 #include "cli/launch/node_launcher.h"
-#include "cli/launch/orphaned_nodes.h"
-#include "cli/launch/service_nodes.h"
+#include "cli/launch/node_processes.h"
 #include "cli/process.h"
 #include "node/node_options.h"
 #include "storage/file_descriptor.h"
@@ -31,6 +28,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStartTimeout{120};
 constexpr std::chrono::seconds kReloadTimeout{20};
+// A node can hold its pid file but not be visible: before its exec, and during its exit.
+constexpr std::chrono::seconds kInvisibleProcessTimeout{10};
 constexpr std::chrono::milliseconds kPollInterval{10};
 constexpr std::uintmax_t kMinSpawnBytes = std::uintmax_t{1} << 20;
 
@@ -39,16 +38,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(file, line);) last_line = line;
   return last_line;
-}
-
-// Returns false for a node of a release before 0.4.0, which SIGHUP would end.
-bool handles_reload_signal(pid_t process_id) {
-  std::ifstream status(fmt::format("/proc/{}/status", process_id));
-  for (std::string word; status >> word;) {
-    std::uint64_t mask = 0;
-    if (word == "SigCgt:" && status >> std::hex >> mask) return (mask >> (SIGHUP - 1) & 1U) != 0;
-  }
-  return false;
 }
 
 // A concurrent start locks the pid file before it writes the process ID, and a concurrent stop can
@@ -60,8 +49,8 @@ void remove_unlocked_file(const std::filesystem::path& path) {
   if (flock(file.get(), LOCK_SH | LOCK_NB) == 0) std::filesystem::remove(path);
 }
 
-// A node process inherits an exclusive lock on its pid file. The file is stale exactly when it is
-// unlocked, so a process ID that was reused after a crash or a reboot is never signalled.
+// A node process inherits an exclusive lock on its pid file, which is stale exactly when it is
+// unlocked. Only the processes of find_node_processes get signals.
 class LocalLauncher final : public NodeLauncher {
  public:
   explicit LocalLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
@@ -69,7 +58,8 @@ class LocalLauncher final : public NodeLauncher {
   StoreInventory inspect_stores(std::span<const NodeId> node_ids) override {
     StoreInventory inventory;
     for (const NodeId node_id : node_ids) {
-      const std::filesystem::path path = get_path(node_id, "") / "jobs.db";
+      inventory.other_stores[node_id] = find_other_store(node_id);
+      const std::filesystem::path path = get_data_path(node_id) / "jobs.db";
       try {
         const bool has_store = is_regular_file(path) && file_size(path) > 0;
         (has_store ? inventory.stored_ids : inventory.empty_ids).push_back(node_id);
@@ -81,12 +71,6 @@ class LocalLauncher final : public NodeLauncher {
     return inventory;
   }
 
-  std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
-    const std::string script = format_service_listing_script(
-        cluster_, node_ids, [this](NodeId node_id) { return get_path(node_id, "").string(); });
-    return parse_service_listing(run_process({"/bin/sh", "-c", script}).output);
-  }
-
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> started_ids;
     std::vector<LaunchFailure> failures;
@@ -94,7 +78,7 @@ class LocalLauncher final : public NodeLauncher {
       std::error_code space_error;
       // The pid file and the log need space before the node can free any.
       if (space(cluster_.directory, space_error).available < kMinSpawnBytes)
-        remove_ended_job_files(cluster_.config, node_id, get_path(node_id, ""));
+        remove_ended_job_files(cluster_.config, node_id, get_data_path(node_id));
       try {
         if (spawn_node(node_id)) started_ids.push_back(node_id);
       } catch (const std::runtime_error& error) {
@@ -102,53 +86,55 @@ class LocalLauncher final : public NodeLauncher {
       }
     }
     std::ranges::move(wait_until_reachable(started_ids), std::back_inserter(failures));
-    write_service_stamps(started_ids);
     return failures;
   }
 
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
-    write_service_stamps(node_ids);
     std::vector<NodeId> running_ids(node_ids.begin(), node_ids.end());
+    std::set<NodeId> visible_ids;
+    std::vector<LaunchFailure> failures;
+    const Clock::time_point visibility_deadline = Clock::now() + kInvisibleProcessTimeout;
     for (const int signal_number : {SIGTERM, SIGKILL}) {
       // A concurrent `cluster up` can replace a node's process between two polls.
       std::set<pid_t> signalled_ids;
       const Clock::time_point deadline = Clock::now() + kNodeStopTimeout;
       while (!running_ids.empty() && Clock::now() < deadline) {
-        for (const NodeId node_id : running_ids) {
-          const std::optional<pid_t> process_id = find_process(node_id);
-          if (!process_id || !signalled_ids.insert(*process_id).second) continue;
-          kill(*process_id, signal_number);
-          kill(*process_id, SIGCONT);
+        const std::vector<NodeProcess> processes = find_node_processes(cluster_, running_ids);
+        for (const NodeProcess& process : processes) {
+          if (!signalled_ids.insert(process.process_id).second) continue;
+          if (process.send_signal(signal_number)) visible_ids.insert(process.node_id);
+          std::ignore = process.send_signal(SIGCONT);
         }
         std::this_thread::sleep_for(kPollInterval);
-        std::erase_if(running_ids, [&](NodeId node_id) { return !find_process(node_id); });
+        std::erase_if(running_ids, [&](NodeId node_id) {
+          if (!is_running(node_id)) {
+            return std::ranges::count(processes, node_id, &NodeProcess::node_id) == 0;
+          }
+          if (visible_ids.contains(node_id) || Clock::now() < visibility_deadline) return false;
+          failures.push_back(format_invisible_process_failure(node_id));
+          return true;
+        });
       }
     }
-    std::vector<LaunchFailure> failures;
-    for (const NodeId node_id : node_ids) {
-      if (find_process(node_id)) {
-        failures.push_back(fmt::format("node {} did not stop", node_id));
-      } else {
-        remove_unlocked_file(get_path(node_id, ".pid"));
-      }
+    for (const NodeId node_id : running_ids) {
+      failures.push_back(fmt::format("node {} did not stop", node_id));
     }
-    ProcessResult result =
-        run_process({"/bin/sh", "-c", format_orphan_stop_script(cluster_.config, node_ids)});
-    if (!result.has_succeeded) failures.push_back(std::move(result.output));
+    for (const NodeId node_id : node_ids)
+      remove_unlocked_file(cluster_.get_node_path(node_id, ".pid"));
     return failures;
   }
 
   std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> pending_ids;
     std::vector<LaunchFailure> failures;
-    for (const NodeId node_id : node_ids) {
-      const std::optional<pid_t> process_id = find_process(node_id);
-      if (!process_id) continue;
-      if (!handles_reload_signal(*process_id)) {
-        failures.push_back(fmt::format("node {} {}: upgrade it with `cluster restart`", node_id,
-                                       kCannotReloadMessage));
-      } else if (kill(*process_id, SIGHUP) == 0) {
-        pending_ids.push_back(node_id);
+    for (const NodeProcess& process : find_node_processes(cluster_, node_ids)) {
+      if (process.is_orphan) continue;
+      // SIGHUP would end a node of a release before 0.4.0.
+      if (!process.has_signal_handler(SIGHUP)) {
+        failures.push_back(fmt::format("node {} {}: upgrade it with `cluster restart`",
+                                       process.node_id, kCannotReloadMessage));
+      } else if (process.send_signal(SIGHUP)) {
+        pending_ids.push_back(process.node_id);
       }
     }
     const Clock::time_point deadline = Clock::now() + kReloadTimeout;
@@ -159,42 +145,52 @@ class LocalLauncher final : public NodeLauncher {
     for (const NodeId node_id : pending_ids) {
       failures.push_back(fmt::format("node {} did not confirm the reload within {} s: see {}",
                                      node_id, kReloadTimeout.count(),
-                                     get_path(node_id, ".log").string()));
+                                     cluster_.get_node_path(node_id, ".log").string()));
     }
     return failures;
   }
 
  private:
-  [[nodiscard]] std::filesystem::path get_path(NodeId node_id, std::string_view suffix) const {
-    return cluster_.directory / fmt::format("node-{}{}", node_id, suffix);
+  [[nodiscard]] std::filesystem::path get_data_path(NodeId node_id) const {
+    return cluster_.directory / get_data_directory(cluster_.config.nodes[node_id]);
   }
 
-  [[nodiscard]] std::optional<pid_t> find_process(NodeId node_id) const {
-    // The lock and the contents come from one descriptor, because the path can be removed.
-    const UniqueDescriptor file(open(get_path(node_id, ".pid").c_str(), O_RDONLY | O_CLOEXEC));
-    if (file.get() < 0 || flock(file.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
-    std::array<char, 16> text{};
-    if (read(file.get(), text.data(), text.size()) <= 0) return std::nullopt;
-    pid_t process_id = 0;
-    std::from_chars(text.begin(), text.end(), process_id);
-    return process_id > 0 ? std::optional(process_id) : std::nullopt;
-  }
-
-  void write_service_stamps(std::span<const NodeId> node_ids) const {
-    for (const NodeId node_id : node_ids) {
-      std::error_code error;
-      if (std::filesystem::exists(fmt::format("{}/{}", kServiceStateDirectory, node_id), error) &&
-          find_process(node_id)) {
-        run_process(
-            {"/bin/sh", "-c",
-             fmt::format("id={}; {}", node_id, format_service_stamp_script(cluster_.directory))});
-      }
+  [[nodiscard]] OtherStore find_other_store(NodeId node_id) const {
+    std::error_code error;
+    const OtherStore marked_store =
+        exists(cluster_.get_node_path(node_id, kLegacyJobMarkerSuffix), error)
+            ? OtherStore::kPossible
+            : OtherStore::kNone;
+    const std::filesystem::path directory = fmt::format("{}/{}", kServiceStateDirectory, node_id);
+    if (!is_directory(directory, error) || equivalent(directory, get_data_path(node_id), error)) {
+      return marked_store;
     }
+    if (access(directory.c_str(), R_OK) != 0) return OtherStore::kPossible;
+    return std::max(marked_store, classify_service_directory(list_directory_names(directory),
+                                                             cluster_.config.cluster_id));
+  }
+
+  // Also true for a process of another machine or PID namespace.
+  [[nodiscard]] bool is_running(NodeId node_id) const {
+    // The lock and the contents come from one descriptor, because the path can be removed.
+    const UniqueDescriptor file(
+        open(cluster_.get_node_path(node_id, ".pid").c_str(), O_RDONLY | O_CLOEXEC));
+    char first_digit = 0;
+    return file.get() >= 0 && flock(file.get(), LOCK_SH | LOCK_NB) != 0 &&
+           read(file.get(), &first_digit, 1) == 1;
+  }
+
+  [[nodiscard]] LaunchFailure format_invisible_process_failure(NodeId node_id) const {
+    return fmt::format(
+        "node {} did not stop: the process that holds {} belongs to another machine, PID namespace "
+        "or user. Run this command where `cluster up` ran",
+        node_id, cluster_.get_node_path(node_id, ".pid").string());
   }
 
   // Returns false if the node is running already.
   bool spawn_node(NodeId node_id) {
-    const UniqueDescriptor pid_file = open_descriptor(get_path(node_id, ".pid"), O_RDWR | O_CREAT);
+    const UniqueDescriptor pid_file =
+        open_descriptor(cluster_.get_node_path(node_id, ".pid"), O_RDWR | O_CREAT);
     if (flock(pid_file.get(), LOCK_EX | LOCK_NB) != 0) return false;
     struct stat status{};
     check_system_call(fstat(pid_file.get(), &status), "fstat");
@@ -208,11 +204,11 @@ class LocalLauncher final : public NodeLauncher {
                                           "--id",
                                           std::to_string(node_id),
                                           "--data-dir",
-                                          get_path(node_id, "")};
+                                          get_data_path(node_id)};
     append_resource_arguments(cluster_.settings.resources, arguments);
     const UniqueDescriptor input = open_descriptor("/dev/null", O_RDONLY);
     const UniqueDescriptor log_file =
-        open_descriptor(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
+        open_descriptor(cluster_.get_node_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
     const pid_t process_id = spawn_process(
         {.arguments = std::move(arguments),
          .input_descriptor = input.get(),
@@ -222,7 +218,7 @@ class LocalLauncher final : public NodeLauncher {
     if (dprintf(pid_file.get(), "%d\n", process_id) < 0) {
       const int error_number = errno;
       kill(process_id, SIGKILL);  // No later command could stop it.
-      throw_storage_error("write", get_path(node_id, ".pid"), error_number);
+      throw_storage_error("write", cluster_.get_node_path(node_id, ".pid"), error_number);
     }
     return true;
   }
@@ -237,11 +233,11 @@ class LocalLauncher final : public NodeLauncher {
       for (std::size_t index = 0; index < statuses.size(); ++index) {
         if (statuses[index].state != NodeState::kUnreachable) continue;
         const NodeId node_id = pending_ids[index];
-        if (find_process(node_id) && Clock::now() < deadline) {
+        if (is_running(node_id) && Clock::now() < deadline) {
           unreachable_ids.push_back(node_id);
           continue;
         }
-        const std::filesystem::path log_path = get_path(node_id, ".log");
+        const std::filesystem::path log_path = cluster_.get_node_path(node_id, ".log");
         failures.push_back(fmt::format("node {} did not start; {} ends with: {}", node_id,
                                        log_path.string(), read_last_line(log_path)));
       }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -24,10 +25,17 @@ using LaunchFailure = std::string;
 // Part of the failure of reload_nodes for a node of a release before 0.4.0, also over ssh.
 inline constexpr std::string_view kCannotReloadMessage = "cannot reload credentials";
 
+// Whether a node has a job store outside its data directory. The values ascend in certainty.
+enum class OtherStore : std::uint8_t { kNone, kPossible, kProven };
+
+// Release 0.4.1 wrote node-ID with this suffix instead of `data_dir`.
+inline constexpr std::string_view kLegacyJobMarkerSuffix = ".has-jobs";
+
 // A node whose host or directory has failed is in neither list.
 struct StoreInventory {
   std::vector<NodeId> stored_ids;  // These nodes have a job store.
   std::vector<NodeId> empty_ids;
+  std::map<NodeId, OtherStore> other_stores;
   std::vector<LaunchFailure> failures;
 };
 
@@ -37,10 +45,6 @@ class NodeLauncher {
   virtual ~NodeLauncher() = default;
   // Changes nothing. Throws InputError if it finds directories of another cluster, and no store.
   virtual StoreInventory inspect_stores(std::span<const NodeId> node_ids) = 0;
-  // Returns those that have a data directory of the systemd unit and no job store, or have run with
-  // other data since they last used their store. Skips a host that fails; start_nodes then fails
-  // too.
-  virtual std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.
@@ -55,13 +59,18 @@ struct ManagedCluster {
   ClusterConfig config;
   LaunchSettings settings;
 
+  // Returns node-ID with `suffix` in `directory`.
+  [[nodiscard]] std::filesystem::path get_node_path(NodeId node_id, std::string_view suffix) const {
+    return (directory / ("node-" + std::to_string(node_id))).concat(suffix);
+  }
+
   // Returns true if `path` is inside `directory`. Only such files are copied to hosts.
   [[nodiscard]] bool contains_file(const std::filesystem::path& path) const {
     return *path.lexically_normal().lexically_relative(directory).begin() != "..";
   }
 };
 
-// Runs node I on this machine with node-I/, node-I.log and node-I.pid in the cluster directory.
+// Runs node I on this machine with node-I.log and node-I.pid in the cluster directory.
 // A node that fails does not affect the others.
 std::unique_ptr<NodeLauncher> create_local_launcher(ManagedCluster cluster);
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/launch/data_directories.h"
+#include "cli/launch/node_processes.h"
 #include "cli/process.h"
 #include "node/cluster_config.h"
 #include "puzzle/text.h"
@@ -14,22 +16,42 @@ namespace {
 
 // Distinguishes the lines of a listing from ssh's messages and from those of a login script.
 constexpr std::string_view kListingPrefix = "neroli-node";
+constexpr std::string_view kStorePrefix = "neroli-store";
+constexpr std::string_view kOtherFilesPrefix = "neroli-other";
 
-// A node holds its pid file as descriptor 3, so a reused process ID does not pass.
-std::string format_pid_file_test(std::string_view process_id, std::string_view pid_file) {
-  return fmt::format("test /proc/{}/fd/3 -ef {}", process_id, pid_file);
+// Prints kStorePrefix/ID for a job store in the node's data directory, and kOtherFilesPrefix/ID/
+// NAME/NAME... for another directory of the node. One that cannot be listed counts as `jobs.db`.
+std::string format_store_listing(const std::string& host_directory, const ClusterConfig& config,
+                                 std::span<const NodeId> node_ids) {
+  std::string script = fmt::format(
+      R"sh(host={0}; list_stores() {{ service={1}/$1; )sh"
+      R"sh(if test -s "$2/jobs.db"; then printf '\n{2}/%s\n' $1; fi; )sh"
+      R"sh(if test -e "$host/node-$1{4}"; then printf '\n{3}/%s/jobs.db\n' $1; fi; )sh"
+      R"sh(if test -d $service && ! test $service -ef "$2"; then printf '\n{3}/%s/%s\n' $1 )sh"
+      R"sh("$( (ls $service 2>/dev/null || echo jobs.db) | tr '\n' /)"; fi; }}; )sh",
+      quote_for_shell(host_directory), kServiceStateDirectory, kStorePrefix, kOtherFilesPrefix,
+      kLegacyJobMarkerSuffix);
+  for (const NodeId node_id : node_ids) {
+    const std::filesystem::path directory = get_data_directory(config.nodes[node_id]);
+    script +=
+        fmt::format("list_stores {} {}{}; ", node_id, directory.is_relative() ? R"("$host"/)" : "",
+                    quote_for_shell(directory.string()));
+  }
+  return script;
 }
 
 }  // namespace
 
-// Each line is PREFIX/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if either identity
-// file names `cluster_id`, and else `other` or `none`. A node can have two equal lines.
+// Each further line is kListingPrefix/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if
+// either identity file or the process's environment names the cluster, and else `other` or `none`.
+// A node can have two equal lines.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
-                                  std::uint64_t cluster_id, std::span<const NodeId> node_ids) {
+                                  const ClusterConfig& config, std::span<const NodeId> node_ids) {
   return fmt::format(
-      R"(test -e {0} || exit 0; cd -- {0}; for node in */node-*; do node=${{node%.pid}}; )"
+      R"({6}test -e {0} || exit 0; cd -- {0}; for node in */node-*; do node=${{node%.pid}}; )"
       R"(pid=0; store=0; owner=none; )"
-      R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; {1} || pid=0; )"
+      R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; )"
+      R"(test "/proc/$pid/fd/3" -ef "$node.pid" || pid=0; )"
       R"(case $pid:$node in 0:{3}/*) ;; 0:*/node-{4}) )"
       R"(host=${{node%%/*}}; if test -s "$host/cluster.toml"; then )"
       R"(grep -qiF -e "$host:" -e "$host]:" -- "$host/cluster.toml" || continue; fi; )"
@@ -39,22 +61,70 @@ std::string format_listing_script(const std::string& remote_directory, const std
       R"(for file in "$node/identity" "$node/identity.copy"; do test -s "$file" || continue; )"
       R"(identity=; read -r identity <"$file" || :; case $identity in )"
       R"("cluster {5} "*) owner=own; break;; "cluster "*) owner=other;; esac; done; )"
+      R"(if test $owner = none && test "$pid" -gt 0; then )"
+      R"(case $(grep -sz ^{1}= /proc/$pid/environ | tr -d '\0') in )"
+      R"({1}={5}/*) owner=own;; ?*) owner=other;; esac; fi; )"
       R"(if test -d "$node" || test "$pid" -gt 0; then )"
       R"(printf '\n{2}/%s/%s/%s/%s\n' "$node" "$pid" "$store" "$owner"; fi; done)",
-      quote_for_shell(remote_directory), format_pid_file_test(R"("$pid")", R"("$node.pid")"),
-      kListingPrefix, quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
-      format_cluster_id(cluster_id));
+      quote_for_shell(remote_directory), kLaunchedNodeVariable, kListingPrefix,
+      quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
+      format_cluster_id(config.cluster_id),
+      format_store_listing(remote_directory + "/" + host, config, node_ids));
 }
 
-std::string format_process_test(const std::string& host) {
-  return format_pid_file_test("$pid", quote_for_shell(host) + "/node-$id.pid");
+// Each argument is PROCESS_ID/HOST/node-ID.pid, or PROCESS_ID/ for an orphan. The last thread of a
+// process holds its files, so the wait looks at every thread.
+std::string format_stop_script(const std::string& remote_directory, const ClusterConfig& config,
+                               std::span<const RemoteNode> running_nodes,
+                               std::span<const NodeId> node_ids) {
+  std::string arguments;
+  for (const RemoteNode& node : running_nodes) {
+    arguments +=
+        fmt::format(" {}/{}/node-{}.pid", node.process_id, quote_for_shell(node.host), node.id);
+  }
+  std::vector<std::string> entries;
+  for (const NodeId node_id : node_ids) {
+    if (std::ranges::count(running_nodes, node_id, &RemoteNode::id) > 0) continue;
+    entries.push_back(" -e " + format_node_environment_entry(config, node_id));
+  }
+  if (!entries.empty()) {
+    arguments +=
+        R"sh( $(find /proc/[0-9]*/fd/3 -maxdepth 0 -lname '*/node-*.pid (deleted)' 2>/dev/null | )sh"
+        R"sh(while IFS=/ read -r root proc pid rest; do is_node $pid/ && echo $pid/ || :; done))sh";
+  }
+  return fmt::format(
+      R"sh(read -r pid rest </proc/self/stat; test $pid = $$ || )sh"
+      R"sh({{ echo /proc shows another PID namespace; exit 1; }}; )sh"
+      R"sh(has_file() {{ pid=${{1%%/*}}; case $1 in )sh"
+      R"sh(*/) test /proc/$pid/ns/net -ef /proc/self/ns/net && )sh"
+      R"sh(grep -qszxF{1} /proc/$pid/environ;; )sh"
+      R"sh(*) for link in /proc/$pid/task/*/fd/3; do )sh"
+      R"sh(if test $link -ef {0}/"${{1#*/}}"; then return 0; fi; done; false;; esac; }}; )sh"
+      R"sh(is_node() {{ grep -qszx node /proc/${{1%%/*}}/cmdline && has_file "$1"; }}; )sh"
+      R"sh(set --{2}; for signal in TERM KILL; do for node; do is_node "$node" || continue; )sh"
+      R"sh(kill -s $signal $pid 2>/dev/null && kill -s CONT $pid 2>/dev/null || :; done; )sh"
+      R"sh(deadline=$(($(date +%s) + {3})); while test $# -gt 0; do )sh"
+      R"sh(if ! has_file "$1"; then shift; elif test $(date +%s) -lt $deadline; then sleep 0.02; )sh"
+      R"sh(else break; fi; done; done; )sh"
+      R"sh(test $# -eq 0 || {{ echo "process $pid of a node did not stop"; exit 1; }})sh",
+      quote_for_shell(remote_directory), fmt::join(entries, ""), arguments,
+      kNodeStopTimeout.count());
 }
 
-RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory, std::string host)
+RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory, std::string host,
+                         std::uint64_t cluster_id)
     : remote_directory_(std::move(remote_directory)), host_(std::move(host)) {
   std::map<std::pair<std::string, NodeId>, RemoteNode> distinct_nodes;
   for (const TextLine& line : split_lines(listing)) {
     const std::vector<std::string_view> fields = split_fields(line.text, "/");
+    if (const auto id = fields.size() < 2 ? std::nullopt : parse_integer(fields[1])) {
+      if (fields[0] == kStorePrefix) stored_ids_.insert(static_cast<NodeId>(*id));
+      if (fields[0] == kOtherFilesPrefix) {
+        const std::vector<std::string> names(fields.begin() + 2, fields.end());
+        OtherStore& other_store = other_stores_[static_cast<NodeId>(*id)];
+        other_store = std::max(other_store, classify_service_directory(names, cluster_id));
+      }
+    }
     if (fields.size() != 6 || fields[0] != kListingPrefix) continue;
     const std::optional<std::int64_t> node_id =
         parse_integer(fields[2].substr(fields[2].find('-') + 1));
@@ -96,6 +166,16 @@ const RemoteNode* RemoteNodes::find_node(NodeId node_id) const {
                     remote_directory_, node_id, fmt::join(previous_hosts, ", "), host_));
   }
   return previous_node;
+}
+
+void RemoteNodes::add_to_inventory(const NodeConfig& node, StoreInventory& inventory) const {
+  // A start moves node-ID from under a previous host name.
+  const RemoteNode* const remote_node = find_node(node.id);
+  const bool has_store = stored_ids_.contains(node.id) ||
+                         (remote_node != nullptr && remote_node->has_store &&
+                          get_data_directory(node) == fmt::format("node-{}", node.id));
+  (has_store ? inventory.stored_ids : inventory.empty_ids).push_back(node.id);
+  if (other_stores_.contains(node.id)) inventory.other_stores[node.id] = other_stores_.at(node.id);
 }
 
 std::vector<RemoteNode> RemoteNodes::list_running_nodes(std::span<const NodeId> node_ids) const {

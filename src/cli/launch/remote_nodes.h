@@ -3,13 +3,15 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "cli/launch/node_launcher.h"
 
 namespace neroli::cli {
 
@@ -31,16 +33,20 @@ struct RemoteNode {
 // directory of `node_ids` under another name than `host` that a process of another machine uses,
 // or whose own cluster.toml has no such host, as in a copy that the operator has saved.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
-                                  std::uint64_t cluster_id, std::span<const NodeId> node_ids);
+                                  const ClusterConfig& config, std::span<const NodeId> node_ids);
 
-// Returns a shell condition, for the remote directory, that holds while node $id of `host` has the
-// process ID $pid. Both are shell variables.
-std::string format_process_test(const std::string& host);
+// Returns a shell script that sends SIGTERM, and SIGKILL after kNodeStopTimeout, to `running_nodes`
+// and to the orphans of `node_ids`. It repeats the proof of find_node_processes before each signal,
+// and needs neither an installed program nor free disk space.
+std::string format_stop_script(const std::string& remote_directory, const ClusterConfig& config,
+                               std::span<const RemoteNode> running_nodes,
+                               std::span<const NodeId> node_ids);
 
 // The nodes of one cluster that a host finds in the remote directory, also under other host names.
 class RemoteNodes {
  public:
-  RemoteNodes(std::string_view listing, std::string remote_directory, std::string host);
+  RemoteNodes(std::string_view listing, std::string remote_directory, std::string host,
+              std::uint64_t cluster_id);
 
   // True if the host's own subdirectory has a node of another cluster.
   [[nodiscard]] bool has_other_cluster() const { return has_other_cluster_; }
@@ -51,12 +57,17 @@ class RemoteNodes {
   // HostError if several previous names have it.
   [[nodiscard]] const RemoteNode* find_node(NodeId node_id) const;
 
+  // Adds `node`, which must be one of the listing's `node_ids`. Throws as find_node does.
+  void add_to_inventory(const NodeConfig& node, StoreInventory& inventory) const;
+
   [[nodiscard]] std::vector<RemoteNode> list_running_nodes(std::span<const NodeId> node_ids) const;
 
  private:
   std::string remote_directory_;
   std::string host_;
   std::vector<RemoteNode> nodes_;
+  std::set<NodeId> stored_ids_;  // These have a job store in their `data_dir`.
+  std::map<NodeId, OtherStore> other_stores_;
   bool has_other_cluster_ = false;
 };
 

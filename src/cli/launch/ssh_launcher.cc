@@ -12,9 +12,7 @@
 
 #include "base/errors.h"
 #include "cli/launch/node_launcher.h"
-#include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/remote_nodes.h"
-#include "cli/launch/service_nodes.h"
 #include "cli/process.h"
 #include "node/api_tokens.h"
 #include "puzzle/text.h"
@@ -64,9 +62,7 @@ class SshLauncher final : public NodeLauncher {
       has_other_cluster |= nodes.remote_nodes.has_other_cluster();
       nodes.remote_nodes.require_own_directory();
       for (const NodeId node_id : nodes.node_ids) {
-        const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
-        (node != nullptr && node->has_store ? inventory.stored_ids : inventory.empty_ids)
-            .push_back(node_id);
+        nodes.remote_nodes.add_to_inventory(cluster_.config.nodes[node_id], inventory);
       }
     });
     // Beside the stores of this cluster, such a host is only a faulty one.
@@ -78,28 +74,13 @@ class SshLauncher final : public NodeLauncher {
     return inventory;
   }
 
-  std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
-    std::set<NodeId> service_ids;
-    visit_hosts(node_ids, [&](const HostNodes& nodes) {
-      const auto get_data_directory = [&](NodeId node_id) {
-        const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
-        return fmt::format("{}/{}/node-{}", get_remote_directory(),
-                           node != nullptr ? node->host : nodes.host, node_id);
-      };
-      const std::vector<NodeId> ids = parse_service_listing(run_listing_script(
-          nodes.host, format_service_listing_script(cluster_, nodes.node_ids, get_data_directory)));
-      const std::lock_guard lock(mutex_);
-      service_ids.insert(ids.begin(), ids.end());
-    });
-    return {service_ids.begin(), service_ids.end()};
-  }
-
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
     // Only this machine can tell whether a node may start without a job store, and it has done so.
     LaunchSettings remote_settings;
     remote_settings.has_started = false;
+    remote_settings.is_host_copy = true;
     const std::string settings_script = fmt::format(
         "echo {0} >.staging/{1}; mv -f .staging/{1} {1}; ",
         quote_for_shell(boost::erase_all_copy(format_launch_settings(remote_settings), "\n")),
@@ -114,8 +95,7 @@ class SshLauncher final : public NodeLauncher {
         script +=
             fmt::format("mv -T ../{1}/node-{0} node-{0}; ", node_id, quote_for_shell(node->host));
       }
-      copy_files_and_run(nodes.host,
-                         script + format_cluster_command("./neroli", arguments, nodes.node_ids));
+      copy_files_and_run(nodes.host, script + format_cluster_command(arguments, nodes.node_ids));
     });
   }
 
@@ -129,41 +109,17 @@ class SshLauncher final : public NodeLauncher {
       // A stopped node gets the files at its start.
       if (running_ids.empty()) return;
       nodes.remote_nodes.require_own_directory();
-      copy_files_and_run(nodes.host, format_cluster_command("./neroli", {"reload"}, running_ids));
+      copy_files_and_run(nodes.host, format_cluster_command({"reload"}, running_ids));
     });
   }
 
-  // Runs the executable of a running node, which needs no free disk and has no fixed file name.
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
     return visit_hosts(node_ids, [&](const HostNodes& nodes) {
-      const std::vector<RemoteNode> running_nodes =
-          nodes.remote_nodes.list_running_nodes(nodes.node_ids);
-      if (running_nodes.size() < nodes.node_ids.size()) {
-        run_script(nodes.host, format_orphan_stop_script(cluster_.config, nodes.node_ids),
-                   kRemoteStopTimeout);
-      }
-      if (running_nodes.empty()) return;
-      std::map<std::string, std::vector<NodeId>> ids_by_directory;
-      for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
-      std::string script = fmt::format("cd -- {}; ", quote_for_shell(get_remote_directory()));
-      // The script is one argument, which Linux limits to 128 KiB.
-      for (const auto& [directory, ids] : ids_by_directory) {
-        std::string loop = "for node in";
-        for (const RemoteNode& node : running_nodes) {
-          if (node.host == directory) loop += fmt::format(" {}:{}", node.id, node.process_id);
-        }
-        loop += "; do id=${node%:*}; pid=${node#*:}; ";
-        const std::string process_test = format_process_test(directory);
-        // The `down` of a release before 0.4.1 writes no stamp.
-        script += fmt::format("{}if {}; then {}fi; done; ", loop, process_test,
-                              format_service_stamp_script(directory));
-        // A concurrent stop can end the process, and so remove its /proc entry, after the test.
-        script +=
-            fmt::format("{0}if {1}; then (cd -- {2} && {3}) || if {1}; then exit 1; fi; fi; done; ",
-                        loop, process_test, quote_for_shell(directory),
-                        format_cluster_command("/proc/$pid/exe", {"down"}, ids));
-      }
-      run_script(nodes.host, script, kRemoteStopTimeout);
+      run_script(
+          nodes.host,
+          format_stop_script(get_remote_directory(), cluster_.config,
+                             nodes.remote_nodes.list_running_nodes(nodes.node_ids), nodes.node_ids),
+          kRemoteStopTimeout);
     });
   }
 
@@ -175,10 +131,9 @@ class SshLauncher final : public NodeLauncher {
   }
 
   // LD_LIBRARY_PATH is relative, because it cannot hold the colons of an IPv6 address.
-  static std::string format_cluster_command(const std::string& program,
-                                            const std::vector<std::string>& arguments,
+  static std::string format_cluster_command(const std::vector<std::string>& arguments,
                                             const std::vector<NodeId>& node_ids) {
-    return fmt::format("LD_LIBRARY_PATH=. {} cluster {} --this-host --dir . --id {}", program,
+    return fmt::format("LD_LIBRARY_PATH=. ./neroli cluster {} --this-host --dir . --id {}",
                        fmt::join(arguments, " "), fmt::join(node_ids, ","));
   }
 
@@ -296,9 +251,9 @@ class SshLauncher final : public NodeLauncher {
 
   RemoteNodes list_remote_nodes(const std::string& host, std::span<const NodeId> node_ids) {
     const std::string directory = get_remote_directory();
-    return {run_listing_script(
-                host, format_listing_script(directory, host, cluster_.config.cluster_id, node_ids)),
-            directory, host};
+    return {
+        run_listing_script(host, format_listing_script(directory, host, cluster_.config, node_ids)),
+        directory, host, cluster_.config.cluster_id};
   }
 
   // Calls `visit` for the hosts of `node_ids` in parallel, and returns each HostError.

@@ -138,10 +138,11 @@ void supervise_nodes(ClusterPlan& plan, UniqueDescriptor report) {
   std::filesystem::remove_all(plan.directory);
 }
 
-// Async-signal-safe. Returns with the handled signals blocked and set to their default actions.
+// Async-signal-safe. Returns with the handled signals blocked and their handlers removed.
 void stop_supervisor() {
   mask_handled_signals(SIG_BLOCK);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGCHLD}) std::signal(signal_number, SIG_DFL);
+  for (const int signal_number : {SIGINT, SIGTERM}) terminate_on_signal(signal_number);
+  std::signal(SIGCHLD, SIG_DFL);
   kill(supervisor_process_id, SIGTERM);
   waitpid(supervisor_process_id, nullptr, 0);
 }

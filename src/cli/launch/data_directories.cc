@@ -1,0 +1,161 @@
+#include "cli/launch/data_directories.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "base/errors.h"
+#include "cli/files.h"
+#include "cli/launch/cluster_setup.h"
+#include "cli/process.h"
+#include "node/cluster_directory.h"
+
+namespace neroli::cli {
+namespace {
+
+// A service cannot write the operator's cluster.toml. Other users may list its data directory but
+// not read the files, so the name of an empty file shows whose directory it is.
+constexpr std::string_view kClusterLabelPrefix = "cluster-";
+
+std::string format_cluster_label(std::uint64_t cluster_id) {
+  return fmt::format("{}{}", kClusterLabelPrefix, format_cluster_id(cluster_id));
+}
+
+std::filesystem::path get_config_directory(const std::filesystem::path& config_file) {
+  return absolute(config_file).parent_path();
+}
+
+bool is_same_directory(const std::filesystem::path& first, const std::filesystem::path& second) {
+  std::error_code error;
+  return equivalent(first, second, error) ||
+         (absolute(first) / "").lexically_normal() == (absolute(second) / "").lexically_normal();
+}
+
+bool can_replace_config(const std::filesystem::path& config_file) {
+  return access(config_file.c_str(), W_OK) == 0 &&
+         access(get_config_directory(config_file).c_str(), W_OK) == 0;
+}
+
+// Returns true if `cluster up` starts `node` from another cluster.toml, which a change of this one
+// would not reach. It leaves a log wherever it has used a relative data directory.
+bool is_config_copy(const std::filesystem::path& config_file, const NodeConfig& node) {
+  const std::filesystem::path directory = get_config_directory(config_file);
+  return load_launch_settings(directory).is_host_copy ||
+         (node.data_directory.is_relative() &&
+          !exists(directory / fmt::format("node-{}.log", node.id)));
+}
+
+void write_data_directories(const std::filesystem::path& config_file,
+                            const std::map<NodeId, std::filesystem::path>& directories) {
+  struct stat status{};
+  check_system_call(stat(config_file.c_str(), &status), config_file.native());
+  replace_file(config_file, set_data_directories(read_file(config_file), directories));
+  // Services and clients must still be able to read it, whatever this user and its umask are.
+  std::ignore = chown(config_file.c_str(), status.st_uid, status.st_gid);
+  std::ignore = chmod(config_file.c_str(), status.st_mode & ALLPERMS);
+}
+
+}  // namespace
+
+std::filesystem::path select_data_directory(const std::filesystem::path& config_file,
+                                            const NodeConfig& node,
+                                            const std::filesystem::path& option) {
+  std::filesystem::path directory = get_config_directory(config_file) / get_data_directory(node);
+  if (option.empty() && node.data_directory.empty()) {
+    throw InputError(fmt::format("node {} has no `data_dir` in {}: set it, or pass --data-dir",
+                                 node.id, config_file.string()));
+  }
+  if (option.empty()) return directory;
+  if (node.data_directory.empty() || is_same_directory(option, directory)) return option;
+  if (can_replace_config(config_file) && !is_config_copy(config_file, node)) return option;
+  throw InputError(fmt::format(
+      "node {} has data_dir={:?} in {}, but --data-dir is {}. To move the node, move its data and "
+      "set `data_dir` in the cluster directory's cluster.toml and in each copy of that file",
+      node.id, node.data_directory.string(), config_file.string(), option.string()));
+}
+
+void record_foreground_node(const NodeOptions& options) {
+  const NodeConfig& node = options.config.nodes[options.node_id];
+  const std::filesystem::path& data_directory = options.data_directory;
+  if (is_same_directory(data_directory, fmt::format("{}/{}", kServiceStateDirectory, node.id))) {
+    const std::filesystem::path label =
+        data_directory / format_cluster_label(options.config.cluster_id);
+    if (!has_file(label)) write_file_durably(label, "", 0644);
+  }
+  const std::filesystem::path directory = get_config_directory(options.config_file);
+  const bool has_moved = !is_same_directory(data_directory, directory / get_data_directory(node));
+  const bool replaces_value = has_moved && !node.data_directory.empty();
+  const bool is_cluster_directory = options.config_file.filename() == kClusterConfigFileName &&
+                                    exists(directory / kLaunchSettingsFileName);
+  if (!replaces_value && !(is_cluster_directory && can_replace_config(options.config_file))) return;
+  try {
+    const UniqueDescriptor lock = lock_cluster_directory(directory, /*reports_wait=*/false);
+    if (has_moved) {
+      write_data_directories(options.config_file, {{node.id, absolute(data_directory)}});
+    }
+    if (is_cluster_directory) record_cluster_start(directory);
+  } catch (const InputError& error) {
+    if (replaces_value) throw;
+    spdlog::warn("cannot record `data_dir`, so `cluster up` will not find it: {}", error.what());
+  }
+}
+
+void record_default_data_directories(const ManagedCluster& cluster,
+                                     std::span<const NodeId> node_ids) {
+  const std::filesystem::path config_file = cluster.directory / kClusterConfigFileName;
+  // `neroli node` may have recorded a directory since this command loaded the file.
+  const ClusterConfig config = load_cluster_config(config_file);
+  std::map<NodeId, std::filesystem::path> directories;
+  for (const NodeId node_id : node_ids) {
+    const NodeConfig& node = config.nodes.at(node_id);
+    if (node.data_directory.empty()) directories[node_id] = get_data_directory(node);
+  }
+  if (directories.empty()) return;
+  try {
+    write_data_directories(config_file, directories);
+  } catch (const InputError& error) {
+    print_warning(error.what());
+  }
+}
+
+OtherStore classify_service_directory(std::span<const std::string> names,
+                                      std::uint64_t cluster_id) {
+  if (std::ranges::count(names, "jobs.db") == 0) return OtherStore::kNone;
+  if (std::ranges::count(names, format_cluster_label(cluster_id)) > 0) return OtherStore::kProven;
+  const bool has_label = std::ranges::any_of(
+      names, [](const std::string& name) { return name.starts_with(kClusterLabelPrefix); });
+  return has_label ? OtherStore::kNone : OtherStore::kPossible;
+}
+
+void require_one_data_directory(const ManagedCluster& cluster, const StoreInventory& inventory) {
+  std::vector<NodeId> proven_ids;
+  std::vector<NodeId> possible_ids;
+  for (const auto& [node_id, other_store] : inventory.other_stores) {
+    if (other_store == OtherStore::kProven) proven_ids.push_back(node_id);
+    if (other_store == OtherStore::kPossible && cluster.settings.has_started != false &&
+        cluster.config.nodes[node_id].data_directory.empty()) {
+      possible_ids.push_back(node_id);
+    }
+  }
+  const std::string config_file = cluster.directory / kClusterConfigFileName;
+  if (!proven_ids.empty()) {
+    throw InputError(fmt::format(
+        "node {} has a job store of systemd in {}/ID, which is not its data directory. Start the "
+        "services instead, or set that `data_dir` in {}. If that store is obsolete, move it away",
+        fmt::join(proven_ids, ", "), kServiceStateDirectory, config_file));
+  }
+  if (!possible_ids.empty()) {
+    throw InputError(fmt::format(
+        "node {} has no `data_dir` in {}, and may have run with another directory than node-ID: "
+        "{}/ID under systemd, or the --data-dir of `neroli node`. Start it that way, or set "
+        "`data_dir` to the directory that it used last, such as \"node-{}\"",
+        fmt::join(possible_ids, ", "), config_file, kServiceStateDirectory, possible_ids.front()));
+  }
+}
+
+}  // namespace neroli::cli
