@@ -3,6 +3,7 @@
 import { watchCluster } from "./cluster_view.js";
 import { forgetToken, getToken, storeToken } from "./common/api.js";
 import { getElement, handleClicks } from "./common/dom.js";
+import { guardDoubleClicks } from "./common/double_clicks.js";
 import { watchDesign } from "./editor/editor.js";
 import { watchJobList } from "./jobs/job_list.js";
 import { watchJobTable } from "./jobs/job_table.js";
@@ -65,4 +66,5 @@ handleClicks("forget-token", () => {
 window.addEventListener("unauthorized", () => restartSession("The node rejected the token."));
 window.addEventListener("hashchange", showRoute);
 
+guardDoubleClicks();
 restartSession();

@@ -56,6 +56,39 @@ class ActionTest(PageTest):
             browser.wait_for_text("#table-summary", "3 of 3 complete")
             self.assertEqual(len(self.list_jobs()), expected_job_count)
 
+    def test_double_click_runs_a_job_again_once(self):
+        browser = self.browser
+        self.open_job(*self.submit_files(PARKING))
+        first_url = browser.driver.current_url
+        browser.dispatch_click("#repeat-job", click_count=1)
+        browser.wait_until(lambda: browser.driver.current_url != first_url, "another job")
+        browser.find_visible(f"#job-link[href$='{browser.driver.current_url[-64:]}']")
+        self.hold_next_submission()
+        browser.dispatch_click("#repeat-job", click_count=2)
+        self.assertIsNone(browser.find_visible("#repeat-job").get_attribute("aria-busy"))
+        self.assertEqual(len(self.list_jobs()), 2)
+
+    def test_held_key_does_not_repeat_an_action(self):
+        self.open_job(*self.submit_files(PARKING))
+        script = """const options = { key: "Enter", repeat: arguments[1], cancelable: true };
+            return arguments[0].dispatchEvent(new KeyboardEvent("keydown", options));"""
+        button = self.browser.find_visible("#repeat-job")
+        for is_repeat in (False, True):
+            self.assertEqual(self.browser.run_script(script, button, is_repeat), not is_repeat)
+
+    def test_second_click_does_not_operate_the_next_view(self):
+        self.open_job(*self.submit_files(HUARONG_DAO))
+        self.browser.dispatch_click("#edit-job", click_count=1)
+        empty_cell = "#start-grid [data-row='4'][data-column='1']"
+        for selector in ("#input-mode label", empty_cell, "#clear-drawing"):
+            self.browser.dispatch_click(selector, click_count=2)
+        self.assertEqual(self.get_grid(), "ABBC/ABBC/DEEF/DGHF/I..J")
+        for column in (1, 2):
+            self.find_cell("start", 4, column).send_keys("#")
+        for click_count in (1, 2):  # Both clicks on one stepping button count.
+            self.browser.dispatch_click("#undo-change", click_count)
+        self.assertEqual(self.get_grid(), "ABBC/ABBC/DEEF/DGHF/I..J")
+
     def test_pack_that_fills_a_batch_is_submitted_in_parts(self):
         # Each distinct piece adds a mask to the canonical form, so a batch takes about 110 puzzles.
         labels = [f"p{index}" for index in range(255)] + ["."]

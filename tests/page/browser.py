@@ -158,7 +158,7 @@ class Browser:
 
     def select_option(self, selector, value):
         def find_option():
-            options = self.find_all(f"{selector} option")
+            options = self.find_all(f"{selector}:enabled option")
             return next((found for found in options if found.get_property("value") == value), None)
 
         self.wait_until(find_option, f"option {value!r} of {selector}").click()
@@ -186,8 +186,7 @@ class Browser:
             text,
         )
 
-    def paste_over_text(self, selector, text):
-        """Replaces the control's whole value from the clipboard, with the keyboard."""
+    def copy_text(self, text):
         self.run_script(
             "const source = document.createElement('textarea');"
             "Object.assign(source, { id: 'clipboard-source', value: arguments[0] });"
@@ -196,7 +195,38 @@ class Browser:
         )
         self.find_visible("#clipboard-source").send_keys(Keys.CONTROL, "a", "c")
         self.run_script("document.getElementById('clipboard-source').remove()")
+
+    def paste_over_text(self, selector, text):
+        """Replaces the control's whole value from the clipboard, with the keyboard."""
+        self.copy_text(text)
         self.find_visible(selector).send_keys(Keys.CONTROL, "a", "v")
+
+    def select_range(self, selector, start, end):
+        self.run_script(
+            "arguments[0].focus(); arguments[0].setSelectionRange(arguments[1], arguments[2])",
+            self.find_visible(selector),
+            start,
+            end,
+        )
+
+    def press_shortcut(self, key):
+        actions = ActionChains(self.driver).key_down(Keys.CONTROL).send_keys(key)
+        actions.key_up(Keys.CONTROL).perform()
+
+    def dispatch_click(self, selector, click_count):
+        """Sends a click of a series. Unlike real ones, its count does not depend on any delay."""
+        self.run_script(
+            """const options = { bubbles: true, cancelable: true, detail: arguments[1] };
+            for (const type of ["pointerdown", "mousedown", "pointerup", "mouseup", "click"]) {
+              arguments[0].dispatchEvent(
+                type.startsWith("pointer")
+                  ? new PointerEvent(type, { bubbles: true, pointerType: "mouse" })
+                  : new MouseEvent(type, options),
+              );
+            }""",
+            self.find_visible(selector),
+            click_count,
+        )
 
     def take_script_errors(self):
         """Returns and clears the console's errors, except HTTP failures. Firefox has no log."""

@@ -1,5 +1,8 @@
 """The drawing tools, undo, and the stored design."""
 
+import json
+import string
+
 from page_case import PageTest
 from selenium.webdriver import Keys
 from support import run_tests
@@ -109,6 +112,64 @@ class DrawingTest(PageTest):
         self.assertEqual(self.get_grid(), "BBB/AAA")
         browser.click_element("#input-mode label")
         self.assertEqual(browser.get_value("#puzzle-text"), 'start = "Z."')
+
+    def test_piece_without_a_free_label_is_reported(self):
+        labels = [label for label in string.ascii_letters + string.digits if label not in "Xxo0"]
+        self.browser.paste_text("#puzzle-text", json.dumps({"start": [labels[:29], labels[29:]]}))
+        self.browser.click_element("#edit-as-drawing")
+        self.browser.type_text("#row-count", 3)
+        self.draw_stroke((2, 0))
+        self.assertIn("All 58 labels", self.browser.get_text("#drawing-error"))
+
+    def test_refused_stroke_or_key_is_explained(self):
+        browser = self.browser
+        self.start_drawing(2, 3)
+        self.draw_stroke((0, 0), (0, 1))
+        self.find_cell("start", 1, 0).send_keys("#", "?")
+        self.assertIn("not ?", browser.get_text("#drawing-error"))
+        for grid, tool, cell, expected_message in (
+            ("start", "piece", (1, 0), "Erase this cell"),
+            ("start", "move", (1, 2), "must start on a piece"),
+            ("goal", "", (0, 0), "Choose a piece"),
+            ("goal", "A", (0, 2), "Piece A does not fit"),
+        ):
+            browser.select_option(f"#{grid}-tool", tool)
+            self.find_cell(grid, *cell).click()
+            self.assertIn(expected_message, browser.get_text("#drawing-error"))
+        self.find_cell("goal", 0, 1).click()
+        self.assertEqual(browser.get_text("#drawing-error"), "")
+        self.assertEqual([self.get_grid(), self.get_grid("goal")], ["AA./#..", ".AA/..."])
+
+    def test_hidden_cells_outlast_a_stroke_until_they_are_discarded(self):
+        browser = self.browser
+        self.start_drawing(3, 3)
+        self.draw_stroke((2, 0), (2, 1))
+        self.draw_stroke((1, 2), (2, 2))
+        browser.select_option("#goal-tool", "A")
+        self.find_cell("goal", 2, 1).click()
+        browser.type_text("#row-count", 2)
+        self.draw_stroke((0, 0))
+        browser.select_option("#start-tool", "move")
+        self.draw_stroke((1, 2), (0, 2))
+        self.assertIn("Piece B cannot move", browser.get_text("#drawing-error"))
+        self.assertIn("omits 5 drawn cells", browser.get_text("#hidden-cells"))
+        browser.save_screenshot("hidden-cells")
+        browser.type_text("#row-count", 3)
+        self.assertEqual([self.get_grid(), self.get_grid("goal")], ["C../..B/AAB", ".../.../.AA"])
+        browser.type_text("#row-count", 2)
+        browser.click_element("#discard-hidden-cells")
+        browser.type_text("#row-count", 3)
+        self.assertEqual([self.get_grid(), self.get_grid("goal")], ["C../..B/...", ".../.../..."])
+
+    def test_goal_piece_that_is_placed_again_leaves_no_hidden_copy(self):
+        self.start_drawing(2, 2)
+        self.draw_stroke((0, 0))
+        self.browser.select_option("#goal-tool", "A")
+        self.find_cell("goal", 1, 1).click()
+        self.browser.type_text("#row-count", 1)
+        self.find_cell("goal", 0, 1).click()
+        self.browser.type_text("#row-count", 2)
+        self.assertEqual(self.get_grid("goal"), ".A/..")
 
     def test_size_is_validated_and_applies_to_the_next_click(self):
         self.start_drawing(1, 2)

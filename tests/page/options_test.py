@@ -25,6 +25,19 @@ class OptionsTest(PageTest):
         self.solve_design("failed")
         self.assertEqual(self.get_figures("#job-details")["Position limit"], "1,000")
 
+    def test_limit_that_cannot_apply_is_refused(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", 'start = "A."')
+        for name, title in (("max_seconds", "Time limit"), ("max_positions", "Position limit")):
+            for text in ("0", "0.0", "1,5", "5 min", "1e999"):
+                browser.type_text(f"[name={name}]", text)
+                browser.click_element("#submit-puzzle")
+                browser.wait_for_text("#editor-error", f"{title} must be")
+            browser.type_text(f"[name={name}]", "7")
+        self.solve_design()
+        [job] = self.list_jobs()
+        self.assertEqual([job["max_seconds"], job["max_positions"]], [7, 7])
+
     def test_repeated_job_has_the_same_options(self):
         browser = self.browser
         browser.select_option("[name=representation]", "positions")

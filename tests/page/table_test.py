@@ -1,6 +1,7 @@
 """The job list, and the table of a pack."""
 
 import json
+import re
 
 from page_case import LOTS, PageTest
 from selenium.webdriver import Keys
@@ -86,6 +87,23 @@ class TableTest(PageTest):
         browser.wait_for_value(lambda: self.get_column("State"), ["cancelled"] * 2)
         jobs = self.run_json("jobs", "--config", self.config_path)
         self.assertEqual([job["tag"] for job in jobs if job["state"] != "cancelled"], ["other"])
+
+    def test_table_and_its_cancel_name_every_filter(self):
+        for name in ("kept", "chosen"):
+            text = re.sub(r"(?m)^name = .*", f'name = "{name}"', LARGE_PUZZLE.read_text())
+            self.submit_files(self.write_file(f"{name}.toml", text), "--tag", "t")
+        self.open_table("tag=t&name=chosen&state=queued,running")
+        expected_text = 'tagged t, whose name contains "chosen", in state queued or running'
+        self.browser.wait_for_text("#table-name", expected_text)
+        self.browser.save_screenshot("filtered-table")
+        self.browser.click_element("#cancel-table")
+        alert = self.browser.driver.switch_to.alert
+        self.assertIn(expected_text, alert.text)
+        alert.accept()
+        self.browser.wait_for_value(
+            lambda: [job["name"] for job in self.list_jobs() if job["state"] == "cancelled"],
+            ["chosen"],
+        )
 
     def test_table_of_a_tag_lists_later_jobs(self):
         self.submit_files(PARKING, "--tag", "t")

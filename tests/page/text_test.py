@@ -78,6 +78,16 @@ class TextTest(PageTest):
         self.solve_design()
         self.assertEqual(self.get_figures()["Optimal moves"], "2")
 
+    def test_format_of_an_ambiguous_text_is_chosen(self):
+        self.browser.paste_text("#puzzle-text", "ooooAAoooooooooo\nooooAAooooooBBoo")
+        self.browser.wait_for_text("#preview-error", "--format grid")
+        self.browser.select_option("[name=format]", "fogleman")
+        self.browser.wait_for_text("#submit-pack", "Solve all 2")
+        self.browser.select_option("[name=format]", "")
+        self.browser.wait_for_text("#option-candidates", "Use format grid")
+        self.browser.click_element("#option-candidates button:last-child")
+        self.browser.wait_for_text("#preview-summary", "2 × 16")
+
     def test_selected_puzzle_of_a_pack_stays_selected(self):
         browser = self.browser
         browser.paste_text("#puzzle-text", LOTS.read_text())
@@ -99,7 +109,9 @@ class TextTest(PageTest):
         browser.paste_text("#puzzle-text", 'kind = "parking"\nstart = "BB.."')
         browser.type_text("[name=target]", "B")
         browser.type_text("[name=textName]", "Lane")
-        self.submit_text('kind = "parking"\nstart = "BB..."')
+        browser.find_visible("#puzzle-text").send_keys(Keys.CONTROL, Keys.END)
+        browser.press_keys(Keys.LEFT, ".")
+        self.solve_design()
         self.assertEqual(browser.get_text("#job-name"), "Lane")
         self.open_editor()
         self.submit_text(PARKING.read_text())
@@ -117,6 +129,35 @@ class TextTest(PageTest):
         browser.wait_for_value(lambda: browser.get_value("#puzzle-text"), new_text)
         values = [browser.get_value(f"[name={name}]") for name in ("target", "textName", "metric")]
         self.assertEqual(values, [""] * 3)
+        self.assertIn("cleared Name, Target, Metric", browser.get_text("#cleared-options"))
+        browser.save_screenshot("cleared")
+        browser.click_element("#restore-options")
+        values = [browser.get_value(f"[name={name}]") for name in ("target", "textName", "metric")]
+        self.assertEqual(values, ["B", "Lane", "step"])
+        self.assertEqual(browser.get_text("#cleared-options"), "")
+        browser.click_element("#load-example")
+        browser.click_element("#dismiss-options")
+        self.assertEqual(browser.get_text("#cleared-options"), "")
+        self.assertEqual(browser.get_value("[name=target]"), "")
+
+    def test_options_outlast_a_backspace_on_the_first_character(self):
+        self.browser.type_text("[name=textName]", "Lane")
+        self.browser.select_option("#metric", "step")
+        self.browser.find_visible("#puzzle-text").send_keys("x", Keys.BACKSPACE, 'start = "A."')
+        self.solve_design()
+        [job] = self.list_jobs()
+        self.assertEqual([job["name"], job["metric"]], ["Lane", "step"])
+
+    def test_options_that_are_set_before_the_first_file_apply_to_it(self):
+        self.browser.select_option("#metric", "step")
+        self.open_file(LOTS)
+        self.browser.wait_for_text("#preview-summary", "step metric")
+        self.assertEqual(self.browser.get_text("#file-name"), LOTS.name)
+
+    def test_unreadable_file_is_reported(self):
+        self.browser.run_script("File.prototype.text = () => Promise.reject(new Error('denied'))")
+        self.open_file(LOTS)
+        self.browser.wait_for_text("#editor-error", f"Cannot read {LOTS.name}: denied")
 
     def test_name_does_not_change_the_board_size_of_a_car_list(self):
         self.open_file(self.write_file("lot-6x6.csv", "car,orientation,col,row,length\nX,H,1,1,2"))

@@ -17,12 +17,15 @@ export class ActionGroup {
     });
   }
 
-  // Runs `action(signal)` on each click of the button `buttonId`, one at a time. After `signal`
-  // has aborted, the action must not change the view.
+  // Runs `action(signal)` on each click of the button `buttonId`, one at a time. A double click
+  // or a held key runs it once. After `signal` has aborted, the action must not change the view.
   bindAction(buttonId, action) {
     const button = getElement(buttonId);
-    handleClicks(buttonId, async () => {
-      if (this.#busyButtons.has(button)) return;
+    button.addEventListener("keydown", (event) => {
+      if (event.repeat && event.key === "Enter") event.preventDefault();
+    });
+    handleClicks(buttonId, async ({ detail: clickCount }) => {
+      if (clickCount > 1 || this.#busyButtons.has(button)) return;
       const { signal } = this.#controller;
       this.#setBusy(button, true);
       this.#showFailure(null);

@@ -9,6 +9,8 @@ import {
 } from "./design_storage.js";
 
 export const DEFAULT_READ_OPTIONS = { format: "", kind: "", target: "", board_size: "" };
+// The options that belong to one text.
+export const DEFAULT_FILE_OPTIONS = { textName: "", ...DEFAULT_READ_OPTIONS, metric: "" };
 export const DEFAULT_JOB_OPTIONS = {
   hardest_start: false,
   analyze: false,
@@ -24,13 +26,12 @@ export const DEFAULT_JOB_OPTIONS = {
 // A key that is the name of a control of the editor holds that control's value.
 const DEFAULT_DESIGN = {
   mode: "paste",
-  metric: "",
   text: "",
-  textName: "",
   fileStem: "", // Of the opened file: the default name.
   fileExtension: "", // Of the opened file, in lower case: it can select the format.
-  selectedOffset: null, // In `text`, within the selected puzzle of a pack. Null selects the first.
-  ...DEFAULT_READ_OPTIONS,
+  selectedRange: null, // The {start, end} of a pack's selected puzzle in `text`, or null for the first.
+  clearedOptions: {}, // The file options of the text that this one replaced.
+  ...DEFAULT_FILE_OPTIONS,
   ...DEFAULT_JOB_OPTIONS,
   drawingName: "Drawing",
   drawingKind: "sliding",
@@ -39,7 +40,7 @@ const DEFAULT_DESIGN = {
   drawingExit: "right",
   rowCount: "5",
   columnCount: "4",
-  // One string per row. They keep the cells beyond rowCount and columnCount until the next stroke.
+  // One string per row. They also keep the hidden cells, beyond rowCount and columnCount.
   startRows: [],
   goalRows: [],
 };

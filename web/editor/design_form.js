@@ -1,14 +1,22 @@
 // Binds the editor's named controls, and its Undo and Redo, to the design.
 
-import { getElement, handleClicks } from "../common/dom.js";
+import { getElement, handleClicks, updateText } from "../common/dom.js";
 import { getDesign, getHistoryStatus, redoChange, undoChange, updateDesign } from "./design.js";
 import { createTextChanges } from "./text_edits.js";
 
 const TYPING_PAUSE_MS = 1000;
+const FILE_OPTION_TITLES = {
+  textName: "Name",
+  format: "Format",
+  kind: "Kind",
+  target: "Target",
+  board_size: "Board size",
+  metric: "Metric",
+};
 
 const form = getElement("design-form");
 let lastTyping = {}; // {control, inputType, timeStamp}; also the merge key of a run of keystrokes.
-let selectionBeforeInput = null; // {start, end} in the text, from "beforeinput" until "input".
+let selectionBeforeInput = null; // {start, end} in the text at the last "beforeinput".
 
 function getMergeKey({ target: control, inputType, timeStamp }) {
   if (!/^(insert(Composition)?Text|deleteContent)/.test(inputType)) return null;
@@ -21,23 +29,35 @@ function getMergeKey({ target: control, inputType, timeStamp }) {
   return lastTyping;
 }
 
-// Returns the {start, end} of the text that the current input event has replaced, or null.
-function takeReplacedRange({ target: textArea, inputType }) {
-  const selection = selectionBeforeInput;
-  selectionBeforeInput = null;
-  if (!selection || !inputType || inputType === "insertFromDrop") return null;
-  // Backspace deletes before the selection.
-  return { start: Math.min(selection.start, textArea.selectionStart), end: selection.end };
+const readSelection = (textArea) => ({ start: textArea.selectionStart, end: textArea.selectionEnd });
+
+function readText({ target: textArea, inputType }) {
+  const design = getDesign();
+  const after = readSelection(textArea);
+  // Without an input type, a script has assigned the whole value. A drop replaces no selection.
+  let before = (inputType && selectionBeforeInput) || { start: 0, end: design.text.length };
+  if (inputType === "insertFromDrop") before = { start: after.start, end: after.start };
+  return createTextChanges(design, textArea.value, { before, after });
 }
 
 function readControl(event) {
   const { name, type, value, checked } = event.target;
-  if (!name) return;
+  // The text's "change" event follows its edits, and is not one itself.
+  if (!name || (name === "text" && event.type === "change")) return;
   const changes =
-    name === "text"
-      ? createTextChanges(getDesign(), value, takeReplacedRange(event))
-      : { [name]: type === "checkbox" ? checked : value };
+    name === "text" ? readText(event) : { [name]: type === "checkbox" ? checked : value };
   updateDesign(changes, getMergeKey(event));
+}
+
+// Returns the [name, value] of each option that a new text has cleared, unless it is set again.
+const listClearedOptions = (design) =>
+  Object.entries(design.clearedOptions).filter(([name, value]) => value && !design[name]);
+
+function showFileStatus(design) {
+  const titles = listClearedOptions(design).map(([name]) => FILE_OPTION_TITLES[name]);
+  getElement("cleared-options").hidden = titles.length === 0 || design.mode !== "paste";
+  updateText(getElement("cleared-titles"), `The new text has cleared ${titles.join(", ")}.`);
+  updateText(getElement("file-name"), design.fileStem + design.fileExtension);
 }
 
 export function showDesignForm(design) {
@@ -50,30 +70,13 @@ export function showDesignForm(design) {
   // A stored option must not apply unseen.
   const details = form.querySelector("details");
   details.open ||= [...details.querySelectorAll("[name]")].some(({ name }) => design[name]);
+  showFileStatus(design);
   getElement("paste-panel").hidden = design.mode !== "paste";
   getElement("draw-panel").hidden = design.mode !== "draw";
   const { canUndo, canRedo, isStored } = getHistoryStatus();
   getElement("undo-change").disabled = !canUndo;
   getElement("redo-change").disabled = !canRedo;
   getElement("storage-warning").hidden = isStored;
-}
-
-// A Number could round an integer of 16 digits.
-const readNumber = ({ value, valueAsNumber }) =>
-  /^\d{16,}$/.test(value) ? BigInt(value) : valueAsNumber;
-
-// Returns the job options that are set, as keys of a batch entry. Throws if one is invalid.
-export function readJobOptions() {
-  const options = {};
-  for (const control of getElement("job-options").querySelectorAll("[name]")) {
-    if (!control.validity.valid) {
-      throw new Error(`${control.labels[0].textContent.trim()}: ${control.validationMessage}`);
-    }
-    const typedValues = { checkbox: control.checked, number: readNumber(control) };
-    const value = typedValues[control.type] ?? control.value.trim();
-    if (value) options[control.name] = value;
-  }
-  return options;
 }
 
 export function handleHistoryKey(event) {
@@ -86,9 +89,20 @@ export function handleHistoryKey(event) {
 }
 
 for (const type of ["input", "change"]) form.addEventListener(type, readControl, { capture: true });
-getElement("puzzle-text").addEventListener("beforeinput", ({ target: textArea }) => {
-  selectionBeforeInput = { start: textArea.selectionStart, end: textArea.selectionEnd };
+form.addEventListener("beforeinput", (event) => {
+  // The browser's own history, in its menus, does not know the design's other changes.
+  const changeHistory = { historyUndo: undoChange, historyRedo: redoChange }[event.inputType];
+  if (changeHistory) {
+    event.preventDefault();
+    changeHistory();
+  } else if (event.target.name === "text") {
+    selectionBeforeInput = readSelection(event.target);
+  }
 });
 form.addEventListener("submit", (event) => event.preventDefault());
+handleClicks("restore-options", () =>
+  updateDesign({ ...Object.fromEntries(listClearedOptions(getDesign())), clearedOptions: {} }),
+);
+handleClicks("dismiss-options", () => updateDesign({ clearedOptions: {} }));
 handleClicks("undo-change", undoChange);
 handleClicks("redo-change", redoChange);

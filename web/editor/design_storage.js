@@ -44,7 +44,11 @@ function writeHistory(storage, designs) {
 
 // Compares the keys of `design`; `other` can have more.
 export const isSameDesign = (design, other) =>
-  Object.keys(design).every((key) => String(design[key]) === String(other[key]));
+  Object.entries(design).every(([key, value]) =>
+    typeof value === "object"
+      ? JSON.stringify(value) === JSON.stringify(other[key])
+      : value === other[key],
+  );
 
 export const loadHistory = () =>
   readHistory(sessionStorage.getItem(STORAGE_KEY) === null ? localStorage : sessionStorage);

@@ -8,6 +8,9 @@ const MAX_SIDE = 32;
 const NEW_PIECE_LABELS = [..."ABCDEFGHIJKLMNOPQRSTUVWYZabcdefghijklmnpqrstuvwyz123456789"];
 const DRAWABLE_KEYS = ["name", "kind", "metric", "start", "goal", "target", "exit"];
 
+// A stroke or key that cannot apply. The message is for the user.
+export class DrawingError extends Error {}
+
 export const isLabel = (token) => /^[A-Za-z0-9]$/.test(token);
 export const listLabels = (grid) => [...new Set(grid.flat().filter(isLabel))].sort();
 
@@ -19,31 +22,71 @@ const listCells = (grid, token) =>
     .flatMap((tokens, row) => tokens.map((_, column) => ({ row, column })))
     .filter((cell) => getToken(grid, cell) === token);
 
-// Returns the {start, goal} grids of `design`. While a size is invalid, the stored one applies.
+const resizeGrid = (rows, height, width) =>
+  Array.from({ length: height }, (_, row) =>
+    Array.from({ length: width }, (_, column) => rows[row]?.[column] ?? "."),
+  );
+
+const joinRows = (grid) => grid.map((tokens) => tokens.join(""));
+
+// Returns the visible {start, goal} grids of `design`. While a size is invalid, the stored one applies.
 export function getGrids({ rowCount, columnCount, startRows, goalRows }) {
   const height = isValidSide(rowCount) ? rowCount : startRows.length || 1;
   const width = isValidSide(columnCount) ? columnCount : (startRows[0]?.length ?? 1);
-  const cropRows = (rows) =>
-    Array.from({ length: height }, (_, row) =>
-      Array.from({ length: width }, (_, column) => rows[row]?.[column] ?? "."),
-    );
-  return { start: cropRows(startRows), goal: cropRows(goalRows) };
+  return { start: resizeGrid(startRows, height, width), goal: resizeGrid(goalRows, height, width) };
 }
 
-// Returns the changes of `design` that store the grids. An erased piece also leaves the goal and
+// Returns the stored `rows` with their visible cells replaced by `grid`.
+function overlayGrid(rows, grid) {
+  const height = Math.max(rows.length, grid.length);
+  const width = Math.max(rows[0]?.length ?? 0, grid[0].length);
+  return resizeGrid(rows, height, width).map((tokens, row) =>
+    tokens.map((token, column) => grid[row]?.[column] ?? token),
+  );
+}
+
+// Returns the {start, goal} tokens of the drawn cells beyond the size of `design`.
+export function listHiddenTokens(design) {
+  const blankGrid = getGrids(design).start.map((tokens) => tokens.fill("."));
+  const listTokens = (rows) =>
+    overlayGrid(rows, blankGrid)
+      .flat()
+      .filter((token) => token !== ".");
+  return { start: listTokens(design.startRows), goal: listTokens(design.goalRows) };
+}
+
+export const eraseLabels = (grid, labels) =>
+  grid.map((tokens) => tokens.map((token) => (labels.includes(token) ? "." : token)));
+
+// Returns the changes of `design` that store the rows. An erased piece also leaves the goal and
 // stops being the target, so that the next piece with its label inherits nothing.
-export function createGridChanges(design, { start, goal }) {
+function createRowChanges(design, start, goal) {
   const labels = listLabels(start);
-  const erasedLabels = listLabels(getGrids(design).start).filter(
+  const erasedLabels = listLabels([...design.startRows.join("")]).filter(
     (label) => !labels.includes(label),
   );
-  const erasedGoalCells = erasedLabels.flatMap((label) => listCells(goal, label));
-  const joinRows = (grid) => grid.map((tokens) => tokens.join(""));
   return {
     startRows: joinRows(start),
-    goalRows: joinRows(fillCells(goal, erasedGoalCells, ".")),
+    goalRows: joinRows(eraseLabels(goal, erasedLabels)),
     drawingTarget: labels.includes(design.drawingTarget) ? design.drawingTarget : "",
   };
+}
+
+// Returns the changes of `design` that replace its visible grids and keep its hidden cells. A goal
+// has each piece once, so a piece that changes in `goal` loses its hidden cells there.
+export function createGridChanges(design, { start, goal }) {
+  const oldGoal = getGrids(design).goal;
+  const changedLabels = listLabels([...oldGoal, ...goal]).filter(
+    (label) => JSON.stringify(listCells(oldGoal, label)) !== JSON.stringify(listCells(goal, label)),
+  );
+  const goalRows = eraseLabels(overlayGrid(design.goalRows, oldGoal), changedLabels);
+  return createRowChanges(design, overlayGrid(design.startRows, start), overlayGrid(goalRows, goal));
+}
+
+// Returns the changes of `design` that discard its hidden cells.
+export function createCropChanges(design) {
+  const { start, goal } = getGrids(design);
+  return createRowChanges(design, start, goal);
 }
 
 export function fillCells(grid, cells, token) {
@@ -60,8 +103,14 @@ export function drawPiece(grid, path, reservedLabels) {
   const label = isLabel(firstToken)
     ? firstToken
     : NEW_PIECE_LABELS.find((candidate) => !usedLabels.includes(candidate));
-  if (!label) return grid;
+  if (!label) {
+    throw new DrawingError(
+      `All ${NEW_PIECE_LABELS.length} labels of the Piece tool are in use. For more pieces, ` +
+        "choose Edit as text, and separate labels of several characters with spaces.",
+    );
+  }
   const obstacleIndex = path.findIndex((cell) => ![".", label].includes(getToken(grid, cell)));
+  if (obstacleIndex === 0) throw new DrawingError("Erase this cell before you draw a piece on it.");
   return fillCells(grid, obstacleIndex < 0 ? path : path.slice(0, obstacleIndex), label);
 }
 
@@ -73,13 +122,16 @@ function placePiece(grid, path, { label, cells, handle }) {
     .map((destination) => subtractCoordinates(destination, handle))
     .map((shift) => cells.map((cell) => addCoordinates(cell, shift)))
     .findLast((candidate) => candidate.every(isFree));
-  if (!placedCells) return grid;
+  if (!placedCells) throw new DrawingError(`Piece ${label} does not fit there.`);
   return fillCells(fillCells(grid, listCells(grid, label), "."), placedCells, label);
 }
 
-export function movePiece(grid, path) {
+export function movePiece(grid, path, hiddenTokens) {
   const label = getToken(grid, path[0]);
-  if (!isLabel(label)) return grid;
+  if (!isLabel(label)) throw new DrawingError("The Move tool must start on a piece.");
+  if (hiddenTokens.includes(label)) {
+    throw new DrawingError(`Piece ${label} cannot move while some of its cells are hidden.`);
+  }
   return placePiece(grid, path, { label, cells: listCells(grid, label), handle: path[0] });
 }
 

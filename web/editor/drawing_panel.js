@@ -1,13 +1,18 @@
 // The drawing tools, and the start and goal grids that they edit.
 
 import { getElement, handleClicks, updateOptions, updateText } from "../common/dom.js";
+import { formatQuantity } from "../common/format.js";
 import { getDesign, updateDesign } from "./design.js";
 import {
+  DrawingError,
+  createCropChanges,
   createGridChanges,
   drawPiece,
+  eraseLabels,
   fillCells,
   getGrids,
   isLabel,
+  listHiddenTokens,
   listLabels,
   movePiece,
   needsTarget,
@@ -24,36 +29,50 @@ const GOAL_TOOL_HINTS = {
 function applyStartTool(design, path) {
   const { start, goal } = getGrids(design);
   const tool = getElement("start-tool").value;
-  if (tool === "piece") return drawPiece(start, path, [...listLabels(goal), design.drawingTarget]);
-  return tool === "move" ? movePiece(start, path) : fillCells(start, path, tool);
+  const hiddenTokens = listHiddenTokens(design);
+  if (tool === "move") return movePiece(start, path, hiddenTokens.start);
+  if (tool !== "piece") return fillCells(start, path, tool);
+  const reservedLabels = listLabels([...goal, hiddenTokens.start, hiddenTokens.goal]);
+  return drawPiece(start, path, [...reservedLabels, design.drawingTarget]);
 }
 
 function applyGoalTool(design, path) {
   const grids = getGrids(design);
   const tool = getElement("goal-tool").value;
-  if (tool === "") return grids.goal;
+  if (tool === "") throw new DrawingError("Choose a piece or a tool for the goal first.");
   if (isLabel(tool)) return placeGoalPiece(grids, path, tool);
   // A goal holds only whole pieces.
   const erasedLabels = path.map(({ row, column }) => grids.goal[row][column]).filter(isLabel);
-  const eraseLabel = (token) => (erasedLabels.includes(token) ? "." : token);
-  return fillCells(
-    grids.goal.map((tokens) => tokens.map(eraseLabel)),
-    path,
-    tool,
-  );
+  return fillCells(eraseLabels(grids.goal, erasedLabels), path, tool);
+}
+
+function applyToken(grid, cell, token) {
+  if (!/^[\w#.-]$/.test(token)) {
+    throw new DrawingError(`A cell takes an ASCII letter, a digit, #, -, _ or ., not ${token}.`);
+  }
+  return fillCells(grid, [cell], token);
 }
 
 // `name` is "start" or "goal". `applyTool(design, path)` returns that grid after a stroke.
 function createGrid(name, applyTool) {
-  const storeGrid = (design, grid, mergeKey) =>
-    updateDesign(createGridChanges(design, { ...getGrids(design), [name]: grid }), mergeKey);
+  function storeGrid(design, computeGrid, mergeKey) {
+    let problem = "";
+    try {
+      const grids = { ...getGrids(design), [name]: computeGrid() };
+      updateDesign(createGridChanges(design, grids), mergeKey);
+    } catch (error) {
+      if (!(error instanceof DrawingError)) throw error;
+      problem = error.message;
+    }
+    updateText(getElement("drawing-error"), problem);
+  }
   return new EditableGrid(getElement(`${name}-grid`), {
     startStroke() {
       const [design, mergeKey] = [getDesign(), Symbol("stroke")];
-      return (path) => storeGrid(design, applyTool(design, path), mergeKey);
+      return (path) => storeGrid(design, () => applyTool(design, path), mergeKey);
     },
     typeToken(cell, token) {
-      storeGrid(getDesign(), fillCells(getGrids(getDesign())[name], [cell], token));
+      storeGrid(getDesign(), () => applyToken(getGrids(getDesign())[name], cell, token));
     },
   });
 }
@@ -67,7 +86,18 @@ function showGoalToolHint() {
   updateText(getElement("goal-hint"), GOAL_TOOL_HINTS[tool] ?? pieceHint);
 }
 
+function showHiddenCells(design) {
+  const cellCount = Object.values(listHiddenTokens(design)).flat().length;
+  getElement("hidden-cells").hidden = cellCount === 0;
+  updateText(
+    getElement("hidden-cell-count"),
+    `The puzzle omits ${formatQuantity(cellCount, "drawn cell")} outside this size.`,
+  );
+}
+
 export function showDrawing(design) {
+  updateText(getElement("drawing-error"), "");
+  showHiddenCells(design);
   const { start, goal } = getGrids(design);
   const pieceOptions = [
     ["", "Choose…"],
@@ -95,6 +125,7 @@ export function markDrawingError(error) {
 }
 
 getElement("goal-tool").addEventListener("change", showGoalToolHint);
+handleClicks("discard-hidden-cells", () => updateDesign(createCropChanges(getDesign())));
 handleClicks("clear-drawing", () =>
   updateDesign({ startRows: [], goalRows: [], drawingTarget: "", drawingMetric: "" }),
 );

@@ -48,6 +48,7 @@ function createCellButton(row, column) {
 export class EditableGrid {
   #callbacks;
   #stroke = null; // {path, paintPath} while the pointer is down.
+  #isMouse = false;
   #paintsOnClick = false;
 
   // `startStroke()` returns a function, which is called with the stroke's cells whenever they
@@ -56,6 +57,8 @@ export class EditableGrid {
     this.element = element;
     this.#callbacks = { startStroke, typeToken };
     element.addEventListener("pointerdown", (event) => this.#handlePointerDown(event));
+    // Unlike "pointerdown", this event has the click count that double_clicks.js needs.
+    element.addEventListener("mousedown", (event) => this.#isMouse && this.#startStroke(event));
     element.addEventListener("pointerover", (event) => this.#continueStroke(event));
     for (const type of ["pointerup", "pointercancel"]) {
       window.addEventListener(type, () => (this.#stroke = null));
@@ -106,13 +109,18 @@ export class EditableGrid {
   }
 
   #handlePointerDown(event) {
-    const cell = getCoordinates(event.target);
+    this.#isMouse = event.pointerType === "mouse";
     // Where the style sheet lets a swipe scroll the grid, only a tap paints.
-    this.#paintsOnClick =
-      event.pointerType !== "mouse" && getComputedStyle(event.target).touchAction !== "none";
-    if (!cell || event.button !== 0 || this.#paintsOnClick) return;
+    this.#paintsOnClick = !this.#isMouse && getComputedStyle(event.target).touchAction !== "none";
+    if (this.#isMouse || this.#paintsOnClick) return;
     // A touch is captured by the first cell, which would hide the stroke from the others.
     event.target.releasePointerCapture(event.pointerId);
+    this.#startStroke(event);
+  }
+
+  #startStroke(event) {
+    const cell = getCoordinates(event.target);
+    if (!cell || event.button !== 0) return;
     this.#stroke = { path: [cell], paintPath: this.#callbacks.startStroke() };
     this.#continueStroke(event);
   }
@@ -133,7 +141,7 @@ export class EditableGrid {
         DIRECTION_STEPS[ARROW_KEY_DIRECTIONS[event.key]],
       );
       this.element.children[row]?.children[column]?.focus();
-    } else if (/^[\w#.-]$/.test(event.key)) {
+    } else if (/^\S$/u.test(event.key)) {
       this.#callbacks.typeToken(cell, event.key);
     } else if (event.key === "Delete" || event.key === "Backspace") {
       this.#callbacks.typeToken(cell, ".");

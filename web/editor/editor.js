@@ -6,21 +6,16 @@ import { ActionGroup } from "../common/actions.js";
 import { poll, sleep } from "../common/api.js";
 import { getElement, handleClicks } from "../common/dom.js";
 import { solvePack, solvePuzzle } from "../jobs/job_requests.js";
-import {
-  DEFAULT_JOB_OPTIONS,
-  designEvents,
-  getDesign,
-  pinDesignToTab,
-  updateDesign,
-} from "./design.js";
+import { designEvents, getDesign, pinDesignToTab, updateDesign } from "./design.js";
 import { createCheckRequest, fetchEntries } from "./design_check.js";
-import { handleHistoryKey, readJobOptions, showDesignForm } from "./design_form.js";
+import { handleHistoryKey, showDesignForm } from "./design_form.js";
 import { exportDrawing, importDrawing } from "./drawing.js";
 import { showDrawing } from "./drawing_panel.js";
 import { showForecast } from "./forecast.js";
-import { findEntryAt } from "./pack_selection.js";
-import { showPreview } from "./preview.js";
-import { createFileChanges } from "./text_edits.js";
+import { createOptionChanges, readJobOptions } from "./job_options.js";
+import { findSelectedEntry } from "./pack_selection.js";
+import { showPreview, updatePackSelector } from "./preview.js";
+import { createFileChanges, createReplacementChanges } from "./text_edits.js";
 
 const EXAMPLE = {
   name: "Huarong Dao",
@@ -49,7 +44,7 @@ getElement("editor-bar").addEventListener("pointerdown", () => {
 });
 const waitForPress = () => pressCompletion;
 
-const getSelectedEntry = () => findEntryAt(check.entries, getDesign().selectedOffset ?? 0);
+const getSelectedEntry = () => findSelectedEntry(check.entries, getDesign().selectedRange);
 
 // The buttons stay enabled during a check, so that no click is lost; their actions wait for it.
 function showCheck() {
@@ -57,6 +52,7 @@ function showCheck() {
   for (const id of PUZZLE_BUTTON_IDS) getElement(id).disabled = isInvalid;
   getElement("preview-board").ariaBusy = check.entries === null;
   if (check.entries) showPreview(check.entries, getSelectedEntry());
+  updatePackSelector(getDesign().text);
   showForecast(check.entries ? getSelectedEntry()?.puzzle : undefined, waitForPress);
 }
 
@@ -105,16 +101,8 @@ export function watchDesign(signal) {
   showDesign();
 }
 
-const loadText = (text, changes = {}) => updateDesign({ ...createFileChanges(text), ...changes });
-
-// Returns the changes of a design that replace its job options with the keys of a batch entry.
-const createOptionChanges = (options) =>
-  Object.fromEntries(
-    Object.entries(DEFAULT_JOB_OPTIONS).map(([name, defaultValue]) => {
-      const value = options[name] ?? defaultValue;
-      return [name, typeof defaultValue === "string" ? String(value) : value];
-    }),
-  );
+const loadText = (text, changes = {}) =>
+  updateDesign({ ...createReplacementChanges(getDesign(), text), ...changes });
 
 // Opens a resolved puzzle in the editor, with the job options `options`: as a drawing if the tools
 // can express it, or else as text.
@@ -145,10 +133,10 @@ bindCheckedAction("submit-pack", (signal) => {
     name: getDesign().textName.trim() || getDesign().fileStem || "Pack",
     entries: check.entries,
   };
-  return solvePack(pack, readJobOptions(), signal);
+  return solvePack(pack, readJobOptions(getDesign()), signal);
 });
 bindPuzzleAction("submit-puzzle", ({ native }, signal) =>
-  solvePuzzle(native, readJobOptions(), signal),
+  solvePuzzle(native, readJobOptions(getDesign()), signal),
 );
 bindPuzzleAction("play-design", (puzzle) =>
   openGame(puzzle, { editPuzzle: (position) => editPuzzle(position, getDesign()) }),
@@ -160,18 +148,23 @@ bindPuzzleAction("edit-as-drawing", (puzzle) => {
     throw new Error("This puzzle has labels or rules for which there is no drawing tool.");
   updateDesign(changes);
 });
-handleClicks("edit-as-text", () =>
-  loadText(formatToml(exportDrawing(getDesign())), { metric: getDesign().metric }),
-);
+handleClicks("edit-as-text", () => {
+  const text = formatToml(exportDrawing(getDesign()));
+  updateDesign({ ...createFileChanges(text), metric: getDesign().metric });
+});
 handleClicks("load-example", () => loadText(formatToml(EXAMPLE)));
 handleClicks("open-file", () => getElement("puzzle-file").click());
 getElement("puzzle-file").addEventListener("change", async ({ target: input }) => {
   const [file] = input.files;
-  // A <textarea> has only line feeds.
-  if (file)
+  if (!file) return;
+  try {
+    // A <textarea> has only line feeds.
     loadText((await file.text()).replace(/\r\n?/g, "\n"), {
       fileStem: file.name.replace(/\.\w+$/, ""),
       fileExtension: file.name.match(/.(\.\w+)$/)?.[1].toLowerCase() ?? "",
     });
+  } catch (error) {
+    getElement("editor-error").textContent = `Cannot read ${file.name}: ${error.message}`;
+  }
   input.value = "";
 });

@@ -1,5 +1,5 @@
-// The selected puzzle of a pack is the one that contains an offset in the text. Unlike an index or
-// a line number, an offset can follow the puzzle through every edit.
+// The selection in a pack is a range of the text. Unlike an index or a line number, a range can
+// follow its puzzle through every edit, and shows when that puzzle is deleted.
 
 const JSON_STRING_OR_PUNCTUATION = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{},]/g;
 
@@ -29,5 +29,31 @@ export function locateEntries(entries, text) {
   });
 }
 
-export const findEntryAt = (entries, offset) =>
-  entries.findLast((entry) => entry.offset <= offset) ?? entries[0];
+export const getEntryRange = (entries, index, text) => ({
+  start: entries[index].offset,
+  end: entries[index + 1]?.offset ?? text.length,
+});
+
+// Returns the first entry that begins in the range, or else the one that contains its start.
+export function findSelectedEntry(entries, range) {
+  const { start, end } = range ?? { start: 0, end: 0 };
+  return (
+    entries.find(({ offset }) => start <= offset && offset < end) ??
+    entries.findLast(({ offset }) => offset <= start) ??
+    entries[0]
+  );
+}
+
+// Returns `range` after the `edit` {start, oldEnd, newEnd} of `oldText`. Once the range has no
+// letter or digit left, its puzzle is deleted, and the inserted text is selected instead.
+export function trackSelection({ start, end }, oldText, edit) {
+  const keptBefore = oldText.slice(start, Math.min(end, edit.start));
+  const keptAfter = oldText.slice(Math.max(start, edit.oldEnd), end);
+  const [hasPrefix, hasSuffix] = [keptBefore, keptAfter].map((text) => /\w/.test(text));
+  if (!hasPrefix && !hasSuffix) return { start: edit.start, end: edit.newEnd };
+  const shift = edit.newEnd - edit.oldEnd;
+  return {
+    start: hasPrefix ? start : Math.max(start, edit.oldEnd) + shift,
+    end: hasSuffix ? end + shift : Math.min(end, edit.start),
+  };
+}

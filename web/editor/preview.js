@@ -6,7 +6,7 @@ import { formatCount, formatQuantity } from "../common/format.js";
 import { getDesign, updateDesign } from "./design.js";
 import { markDrawingError } from "./drawing_panel.js";
 import { createErrorExcerpt } from "./error_excerpt.js";
-import { trackOffset } from "./text_edits.js";
+import { getEntryRange } from "./pack_selection.js";
 
 // The {entries, text} that the selector lists. During a check, the design has a newer text.
 let listedPack = null;
@@ -64,8 +64,12 @@ export function showPreview(entries, selectedEntry) {
   showEntry(selectedEntry ?? {});
 }
 
-getElement("pack-entry").addEventListener("change", (event) => {
-  const { offset } = listedPack.entries[event.target.selectedIndex];
-  const selectedOffset = trackOffset(offset, listedPack.text, getDesign().text);
-  updateDesign({ selectedOffset }, "selectedOffset");
+// The selector's entries have no location in a newer `text`, so it is disabled until that is checked.
+export function updatePackSelector(text) {
+  getElement("pack-entry").disabled = text !== listedPack?.text;
+}
+
+getElement("pack-entry").addEventListener("change", ({ target: { selectedIndex } }) => {
+  const selectedRange = getEntryRange(listedPack.entries, selectedIndex, listedPack.text);
+  updateDesign({ selectedRange }, "selectedRange");
 });

@@ -1,47 +1,53 @@
 // What an edit of the pasted text means for the rest of the design.
 
-import { DEFAULT_READ_OPTIONS } from "./design.js";
+import { DEFAULT_FILE_OPTIONS } from "./design.js";
+import { trackSelection } from "./pack_selection.js";
 
-// Returns the lengths of the common prefix, up to `maxPrefix`, and of the remaining common suffix.
-function measureCommonEnds(left, right, maxPrefix) {
-  const maxLength = Math.min(left.length, right.length);
-  let [prefix, suffix] = [0, 0];
-  while (prefix < Math.min(maxLength, maxPrefix) && left[prefix] === right[prefix]) ++prefix;
-  while (prefix + suffix < maxLength && left.at(-1 - suffix) === right.at(-1 - suffix)) ++suffix;
-  return { prefix, suffix };
+const NO_FILE = { fileStem: "", fileExtension: "" };
+
+// Returns the edit {start, oldEnd, newEnd} that turned `oldText` into `newText`. A comparison alone
+// cannot locate it in repeated text, so the caller supplies what the caret shows: the edit begins
+// at or before `maxStart`, and ends at or after `minNewEnd`.
+function locateEdit(oldText, newText, { maxStart, minNewEnd }) {
+  let [start, oldEnd, newEnd] = [0, oldText.length, newText.length];
+  while (newEnd > minNewEnd && oldText[oldEnd - 1] === newText[newEnd - 1]) {
+    --oldEnd;
+    --newEnd;
+  }
+  while (start < Math.min(maxStart, oldEnd, newEnd) && oldText[start] === newText[start]) ++start;
+  return { start, oldEnd, newEnd };
 }
 
-// Returns the offset in `newText` of the character at `offset` of `oldText`. `editStart` locates an
-// edit among repeated text. An offset in replaced text stays within the replacement.
-export function trackOffset(offset, oldText, newText, editStart = Infinity) {
-  const { prefix, suffix } = measureCommonEnds(oldText, newText, editStart);
-  if (offset < prefix) return offset;
-  if (offset >= oldText.length - suffix) return offset + newText.length - oldText.length;
-  return Math.max(prefix, Math.min(offset, newText.length - suffix - 1));
-}
-
-// Returns the changes of a design that load another file, to which no earlier option applies.
+// Returns the changes of a design that load `text` with the default file options.
 export const createFileChanges = (text) => ({
-  ...DEFAULT_READ_OPTIONS,
+  ...DEFAULT_FILE_OPTIONS,
+  ...NO_FILE,
   mode: "paste",
   text,
-  textName: "",
-  fileStem: "",
-  fileExtension: "",
-  metric: "",
-  selectedOffset: null,
+  selectedRange: null,
+  clearedOptions: {},
 });
 
-// Returns the changes of `design` for its edited `text`. `range` is the {start, end} of the old
-// text that the edit replaced, or null if that is unknown. Replacing all of the text, or changing
-// most of it, loads another file.
-export function createTextChanges(design, text, range) {
-  const { text: oldText, selectedOffset } = design;
-  const isReplaced =
-    range !== null && (oldText.slice(0, range.start) + oldText.slice(range.end)).trim() === "";
-  const { prefix, suffix } = measureCommonEnds(oldText, text, Infinity);
-  const isMostlyNew = 2 * (prefix + suffix) <= Math.min(oldText.length, text.length);
-  if ((isReplaced || isMostlyNew) && oldText.trim() !== "") return createFileChanges(text);
-  if (selectedOffset === null) return { text };
-  return { text, selectedOffset: trackOffset(selectedOffset, oldText, text, range?.start) };
+// Returns the changes of `design` that replace its whole text. The old text's file options move to
+// `clearedOptions`. Those that were set without a text are meant for the new one.
+export function createReplacementChanges(design, text) {
+  const options = Object.fromEntries(
+    Object.keys(DEFAULT_FILE_OPTIONS).map((name) => [name, design[name]]),
+  );
+  const keptOptions = design.text.trim() === "" ? options : { clearedOptions: options };
+  return { ...createFileChanges(text), ...keptOptions };
+}
+
+// Returns the changes of `design` for its edited `text`. `before` and `after` are the {start, end}
+// of the text area's selection around the edit.
+export function createTextChanges(design, text, { before, after }) {
+  const { text: oldText, selectedRange } = design;
+  const unselectedText = oldText.slice(0, before.start) + oldText.slice(before.end);
+  if (unselectedText.trim() === "" && oldText.trim() !== "") {
+    return createReplacementChanges(design, text);
+  }
+  if (text.trim() === "") return { ...NO_FILE, text, selectedRange: null };
+  const bounds = { maxStart: Math.min(before.start, after.start), minNewEnd: after.end };
+  const edit = locateEdit(oldText, text, bounds);
+  return { text, selectedRange: selectedRange && trackSelection(selectedRange, oldText, edit) };
 }

@@ -37,6 +37,17 @@ async function loadSubmissionOrder(jobs, { sort, order, ...filter }, signal) {
   return (job) => indices.get(job.id) ?? indices.size;
 }
 
+// Names every condition of `filter`, because Cancel obeys all of them.
+function describeFilter({ sort, order, tag, name, state, ...others }) {
+  const conditions = [
+    tag && `tagged ${tag}`,
+    name && `whose name contains "${name}"`,
+    state && `in state ${state.replaceAll(",", " or ")}`,
+    ...Object.entries(others).map(([key, value]) => `with ${key}=${value}`),
+  ];
+  return conditions.filter(Boolean).join(", ") || "of the whole cluster";
+}
+
 async function loadTable({ pack: packKey, ...filter }, signal) {
   if (packKey) {
     const pack = findStoredPack(packKey);
@@ -45,7 +56,7 @@ async function loadTable({ pack: packKey, ...filter }, signal) {
     return pack;
   }
   const { jobs, cursor } = await listJobs(filter, { maxCount: MAX_ROW_COUNT, signal });
-  const name = filter.tag ? `Jobs tagged ${filter.tag}` : "Jobs";
+  const name = `Jobs ${describeFilter(filter)}`;
   const getIndex = await loadSubmissionOrder(jobs, filter, signal);
   const rows = jobs.map((job) => ({ id: job.id, job, submissionIndex: getIndex(job) }));
   return { name, rows, filter, isTruncated: cursor !== null };
@@ -135,7 +146,8 @@ actions.bindAction("cancel-table", async () => {
   const { filter } = table;
   const shownIds = listActiveRows().map((row) => row.id);
   const question = filter
-    ? `Cancel all unfinished jobs that match this table? It shows ${formatCount(shownIds.length)}.`
+    ? `Cancel all unfinished jobs ${describeFilter(filter)}? ` +
+      `The table shows ${formatCount(shownIds.length)}.`
     : `Cancel ${formatQuantity(shownIds.length, "unfinished job")}?`;
   if (confirm(question)) await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds);
 });
