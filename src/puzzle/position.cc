@@ -1,15 +1,11 @@
 #include "puzzle/position.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <array>
 #include <tuple>
 #include <utility>
 
 #include "base/check.h"
 #include "puzzle/cell_grid.h"
-#include "puzzle/definition.h"
 
 namespace neroli {
 namespace {
@@ -43,12 +39,6 @@ CellGrid draw_terrain(const Puzzle& puzzle) {
     grid.cells.emplace_back(1, get_terrain_symbol(terrain));
   }
   return grid;
-}
-
-bool is_single_move(Metric metric, std::string_view path) {
-  if (path.empty()) return false;
-  if (metric == Metric::kStep) return path.size() == 1;
-  return metric == Metric::kPiece || path.find_first_not_of(path[0]) == std::string_view::npos;
 }
 
 }  // namespace
@@ -121,71 +111,12 @@ std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass&
   return std::move(*cells);
 }
 
-std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
-                                     CellIndex anchor, CellOffset step) {
-  const bool has_axis =
-      step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically;
-  const std::optional<CellIndex> destination = offset_cell(puzzle, anchor, step);
-  if (!has_axis || !destination) return std::nullopt;
-  for (const CellOffset offset : piece_class.shape) {
-    const std::optional<CellIndex> cell = offset_cell(puzzle, *destination, offset);
-    if (!cell || !piece_class.is_cell_allowed[*cell]) return std::nullopt;
+std::size_t count_empty_cells(const Puzzle& puzzle) {
+  std::size_t count = puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
+  for (const PieceClass& piece_class : puzzle.classes) {
+    count -= piece_class.shape.size() * piece_class.pieces.size();
   }
-  return destination;
-}
-
-std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors& anchors) {
-  constexpr std::array<std::pair<char, CellOffset>, 4> kDirections{
-      {{'U', {-1, 0}}, {'D', {1, 0}}, {'L', {0, -1}}, {'R', {0, 1}}}};
-  const std::vector<PieceView> pieces = list_pieces(puzzle);
-  const auto occupants = map_cells_to_pieces(puzzle, anchors);
-  std::vector<PieceStep> steps;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    const PieceClass& piece_class = *pieces[index].piece_class;
-    for (const auto& [direction, step] : kDirections) {
-      const std::optional<CellIndex> destination =
-          step_anchor(puzzle, piece_class, anchors[index], step);
-      const auto is_free = [&](CellOffset offset) {
-        const CellIndex cell = offset_cell(puzzle, *destination, offset).value();
-        return occupants[cell].value_or(index) == index;
-      };
-      if (destination && std::ranges::all_of(piece_class.shape, is_free)) {
-        steps.push_back(
-            {.piece_index = index, .direction = direction, .destination = *destination});
-      }
-    }
-  }
-  return steps;
-}
-
-std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves) {
-  const std::vector<PieceView> pieces = list_pieces(puzzle);
-  std::vector<PieceAnchors> history{get_start_position(puzzle)};
-  for (const Move& move : moves) {
-    const auto make_error = [&](std::string_view cause) {
-      return InputError(fmt::format("move {} (piece {}, path {}): {}", history.size(),
-                                    quote_text(move.piece), quote_text(move.path), cause));
-    };
-    const auto match = std::ranges::find_if(
-        pieces, [&](const PieceView& view) { return view.piece->label == move.piece; });
-    if (match == pieces.end()) throw make_error("the puzzle has no such piece");
-    if (!is_single_move(puzzle.metric, move.path)) {
-      throw make_error(
-          fmt::format("the path is not one move in the {} metric", get_metric_name(puzzle.metric)));
-    }
-    const auto piece_index = static_cast<std::size_t>(match - pieces.begin());
-    PieceAnchors anchors = history.back();
-    for (std::size_t index = 0; index < move.path.size(); ++index) {
-      const std::vector<PieceStep> steps = list_legal_steps(puzzle, anchors);
-      const auto step = std::ranges::find_if(steps, [&](const PieceStep& candidate) {
-        return candidate.piece_index == piece_index && candidate.direction == move.path[index];
-      });
-      if (step == steps.end()) throw make_error(fmt::format("step {} is illegal", index + 1));
-      anchors[piece_index] = step->destination;
-    }
-    history.push_back(std::move(anchors));
-  }
-  return history;
+  return count;
 }
 
 bool is_goal_position(const Puzzle& puzzle, const PieceAnchors& anchors) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
 #include <span>
@@ -42,24 +41,8 @@ std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
 std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass& piece_class,
                                          CellIndex anchor);
 
-inline constexpr std::array<CellOffset, 4> kStepOffsets{{{0, -1}, {0, 1}, {-1, 0}, {1, 0}}};
-
-// Returns the anchor after `step`, or nullopt if that is illegal even without other pieces.
-std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
-                                     CellIndex anchor, CellOffset step);
-
-// A move of one piece by one cell.
-struct PieceStep {
-  std::size_t piece_index = 0;
-  char direction = 'U';       // U, D, L or R.
-  CellIndex destination = 0;  // The piece's new anchor.
-};
-
-std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors& anchors);
-
-// Returns the start and the anchors after each move. Throws InputError, naming the move, if one
-// is illegal or is not a single move of the puzzle's metric.
-std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves);
+// Returns the number of cells that are neither walls nor covered, in any position.
+std::size_t count_empty_cells(const Puzzle& puzzle);
 
 // True if any of the puzzle's goals holds.
 bool is_goal_position(const Puzzle& puzzle, const PieceAnchors& anchors);

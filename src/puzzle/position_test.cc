@@ -1,5 +1,6 @@
 #include "puzzle/position.h"
 
+#include "puzzle/labeled_moves.h"
 #include "puzzle/resolver.h"
 #include "puzzle/solution.h"
 #include "puzzle/test_helpers.h"

@@ -6,6 +6,7 @@
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
+#include "puzzle/scalar_generator.h"
 #include "puzzle/text.h"
 
 namespace neroli {
@@ -22,14 +23,6 @@ bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
   };
   return std::ranges::count_if(piece_class.pieces, is_numbered) > 1 &&
          std::ranges::none_of(definition.interchangeable, contains_class);
-}
-
-std::size_t count_empty_cells(const Puzzle& puzzle) {
-  std::size_t count = puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
-  for (const PieceClass& piece_class : puzzle.classes) {
-    count -= piece_class.shape.size() * piece_class.pieces.size();
-  }
-  return count;
 }
 
 void add_empty_cell_warnings(const Puzzle& puzzle, std::vector<Diagnostic>& warnings) {
@@ -81,7 +74,7 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
     }
   }
   add_empty_cell_warnings(puzzle, warnings);
-  if (list_legal_steps(puzzle, get_start_position(puzzle)).empty()) {
+  if (ScalarGenerator(puzzle).list_steps(get_start_position(puzzle)).empty()) {
     warnings.push_back({.key = "start", .message = "the start has no legal move"});
   }
   return warnings;

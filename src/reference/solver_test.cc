@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
 #include "puzzle/test_helpers.h"
@@ -18,8 +19,8 @@ namespace {
 using testing::ElementsAre;
 using Distances = std::map<Position, std::size_t>;
 
-// An oracle that transcribes the definitions: it stores every position, and uses the step rule of
-// puzzle/position.h instead of the solver's move generator.
+// An oracle that transcribes the definitions: it stores every position, and uses the steps of
+// ScalarGenerator instead of the solver's move generator.
 
 // Returns each neighbor with its shortest, then alphabetically first, path.
 std::map<Position, std::string> list_neighbors(const Puzzle& puzzle, const Position& position) {
@@ -28,16 +29,17 @@ std::map<Position, std::string> list_neighbors(const Puzzle& puzzle, const Posit
     std::size_t piece_index;
     std::string path;
   };
+  ScalarGenerator generator(puzzle);
   std::map<Position, std::string> paths{{position, ""}};
   for (std::deque<Node> queue{{position, 0, ""}}; !queue.empty(); queue.pop_front()) {
     const Node& node = queue.front();
-    for (const PieceStep step : list_legal_steps(puzzle, node.anchors)) {
-      const bool can_continue =
-          step.piece_index == node.piece_index &&
-          (puzzle.metric == Metric::kPiece ||
-           (puzzle.metric == Metric::kSlide && node.path.ends_with(step.direction)));
+    for (const PieceStep step : generator.list_steps(node.anchors)) {
+      const char letter = kDirectionLetters[step.direction];
+      const bool can_continue = step.piece_index == node.piece_index &&
+                                (puzzle.metric == Metric::kPiece ||
+                                 (puzzle.metric == Metric::kSlide && node.path.ends_with(letter)));
       if (!node.path.empty() && !can_continue) continue;
-      Node next{node.anchors, step.piece_index, node.path + step.direction};
+      Node next{node.anchors, step.piece_index, node.path + letter};
       next.anchors[step.piece_index] = step.destination;
       const auto [entry, is_new] = paths.emplace(sort_anchors(puzzle, next.anchors), next.path);
       if (!is_new && (next.path.size() > entry->second.size() || next.path >= entry->second))

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "reference/move_generator.h"
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "puzzle/labeled_moves.h"
 #include "puzzle/solution.h"
 #include "render/board_drawing.h"
 #include "render/text_drawing.h"

@@ -1,7 +1,6 @@
 #include "search/moves/position_space.h"
 #include "puzzle/position.h"
 
-#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -9,33 +8,18 @@
 #include "search/moves/board/weighted_generator.h"
 #include "search/moves/key_packing.h"
 #include "search/moves/lane/lane_layout.h"
+#include "search/moves/scalar_key_generator.h"
 
 namespace neroli {
 namespace {
 
-// A straight move takes the piece's foremost cell to an empty cell, which with the direction
-// identifies the move. On n anchors, a shape of k cells covers at least n + k - 1 cells, so a piece
-// has at most one destination per empty cell.
-std::size_t compute_max_move_count(const Puzzle& puzzle) {
-  std::size_t piece_count = 0;
-  std::size_t empty_count =
-      puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
-  for (const PieceClass& piece_class : puzzle.classes) {
-    piece_count += piece_class.pieces.size();
-    empty_count -= piece_class.pieces.size() * piece_class.shape.size();
-  }
-  if (puzzle.metric == Metric::kStep) return 4 * std::min(piece_count, empty_count);
-  if (puzzle.metric == Metric::kSlide) return 4 * empty_count;
-  return std::min(piece_count, 4 * empty_count) * empty_count;
-}
-
 template <typename Layout>
 class LayoutSpace : public PositionSpace {
  public:
-  LayoutSpace(const Puzzle& puzzle, Layout layout)
+  LayoutSpace(const Puzzle& puzzle, const RuleTable& rules, Layout layout)
       : layout_(std::move(layout)),
-        metric_(puzzle.metric),
-        max_move_count_(compute_max_move_count(puzzle)),
+        is_bipartite_(rules.is_bipartite()),
+        max_move_count_(rules.compute_max_move_count()),
         start_(get_start_position(puzzle)) {}
 
   [[nodiscard]] std::size_t get_key_word_count() const override { return layout_.key_word_count; }
@@ -55,8 +39,7 @@ class LayoutSpace : public PositionSpace {
 
   [[nodiscard]] Key get_start_key() const override { return encode_position(start_); }
 
-  // A step changes the parity of the sum of the rows and columns of all anchors.
-  [[nodiscard]] bool is_bipartite() const override { return metric_ == Metric::kStep; }
+  [[nodiscard]] bool is_bipartite() const override { return is_bipartite_; }
 
   [[nodiscard]] std::size_t get_max_move_count() const override { return max_move_count_; }
 
@@ -76,15 +59,31 @@ class LayoutSpace : public PositionSpace {
 
  private:
   Layout layout_;
-  Metric metric_;
+  bool is_bipartite_;
   std::size_t max_move_count_;
   Position start_;
 };
 
+// For the rules that no vector generator supports.
+class ScalarSpace final : public LayoutSpace<BoardLayout> {
+ public:
+  ScalarSpace(const Puzzle& puzzle, const RuleTable& rules, BoardLayout layout)
+      : LayoutSpace(puzzle, rules, std::move(layout)), puzzle_(puzzle), rules_(rules) {}
+
+  [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
+    return create_scalar_key_generator(*this, puzzle_, rules_);
+  }
+
+ private:
+  Puzzle puzzle_;
+  RuleTable rules_;
+};
+
 class WeightedSpace final : public LayoutSpace<BoardLayout> {
  public:
-  WeightedSpace(const Puzzle& puzzle, const BoardLayout& layout, Reduction reduction)
-      : LayoutSpace(puzzle, layout),
+  WeightedSpace(const Puzzle& puzzle, const RuleTable& rules, const BoardLayout& layout,
+                Reduction reduction)
+      : LayoutSpace(puzzle, rules, layout),
         reduction_(std::move(reduction)),
         reduced_layout_(layout),
         table_(apply_reduction(reduction_, reduced_layout_)) {}
@@ -109,20 +108,29 @@ class WeightedSpace final : public LayoutSpace<BoardLayout> {
 
 std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
                                                            int word_bit_limit) {
-  if (std::optional<LaneLayout> layout = plan_lane_layout(puzzle, word_bit_limit)) {
-    return std::make_shared<LayoutSpace<LaneLayout>>(puzzle, std::move(*layout));
+  return create_position_space(puzzle, RuleTable(puzzle), word_bit_limit);
+}
+
+std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
+                                                           const RuleTable& rules,
+                                                           int word_bit_limit) {
+  if (std::optional<LaneLayout> layout = plan_lane_layout(puzzle, rules, word_bit_limit)) {
+    return std::make_shared<LayoutSpace<LaneLayout>>(puzzle, rules, std::move(*layout));
   }
-  return std::make_shared<LayoutSpace<BoardLayout>>(puzzle,
-                                                    plan_board_layout(puzzle, word_bit_limit));
+  BoardLayout layout = plan_board_layout(puzzle, rules, word_bit_limit);
+  if (!rules.is_supported_by(kSlicedGeneratorRules))
+    return std::make_shared<ScalarSpace>(puzzle, rules, std::move(layout));
+  return std::make_shared<LayoutSpace<BoardLayout>>(puzzle, rules, std::move(layout));
 }
 
 std::shared_ptr<const PositionSpace> create_weighted_space(const Puzzle& puzzle,
                                                            int word_bit_limit) {
-  if (plan_lane_layout(puzzle, word_bit_limit)) return nullptr;
-  BoardLayout layout = plan_board_layout(puzzle, word_bit_limit);
-  std::optional<Reduction> reduction = find_reduction(puzzle, layout.piece_anchors);
+  const RuleTable rules(puzzle);
+  if (plan_lane_layout(puzzle, rules, word_bit_limit)) return nullptr;
+  BoardLayout layout = plan_board_layout(puzzle, rules, word_bit_limit);
+  std::optional<Reduction> reduction = find_reduction(puzzle, rules, layout.piece_anchors);
   if (!reduction) return nullptr;
-  return std::make_shared<WeightedSpace>(puzzle, layout, std::move(*reduction));
+  return std::make_shared<WeightedSpace>(puzzle, rules, layout, std::move(*reduction));
 }
 
 }  // namespace neroli

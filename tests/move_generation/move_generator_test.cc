@@ -1,4 +1,4 @@
-// Compares the successors and goals of every SIMD target with those of the reference solver.
+// Compares the scalar generator with the reference solver, and every SIMD target with both.
 
 #include "reference/move_generator.h"
 
@@ -14,6 +14,8 @@
 #include <set>
 
 #include "puzzle/formats/puzzle_file.h"
+#include "puzzle/scalar_generator.h"
+#include "random_rules.h"
 #include "search/moves/position_space.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tile_puzzle.h"
@@ -24,7 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Positions and what the reference solver says about them.
+// Positions, with their successors and goals.
 struct Sample {
   std::vector<Position> positions;
   std::vector<Position> successors;
@@ -33,22 +35,33 @@ struct Sample {
 };
 
 // Walks randomly from the start, until the successors have about `anchor_budget` anchors in all.
-Sample sample_positions(const Puzzle& puzzle, std::size_t anchor_budget, std::mt19937_64& random) {
-  reference::MoveGenerator generator(puzzle);
+Sample sample_positions(const Puzzle& puzzle, const RuleTable& rules, std::size_t anchor_budget,
+                        std::mt19937_64& random) {
+  const reference::MoveGenerator reference_generator(puzzle);
+  ScalarGenerator generator(rules);
   Sample sample;
   Position position = get_start_position(puzzle);
   while (sample.successors.size() * position.size() < anchor_budget) {
     sample.positions.push_back(position);
-    if (generator.is_goal(position)) sample.goals.push_back(position);
-    const std::size_t first_index = sample.successors.size();
-    generator.visit_neighbors(
-        position, [&](const Position& neighbor) { sample.successors.push_back(neighbor); });
-    const std::size_t neighbor_count = sample.successors.size() - first_index;
-    sample.max_move_count = std::max(sample.max_move_count, neighbor_count);
-    if (neighbor_count == 0) break;
-    position = sample.successors[first_index + (random() % neighbor_count)];
+    if (reference_generator.is_goal(position)) sample.goals.push_back(position);
+    const std::vector<Position> successors = generator.list_successors(position);
+    sample.successors.insert(sample.successors.end(), successors.begin(), successors.end());
+    sample.max_move_count = std::max(sample.max_move_count, successors.size());
+    if (successors.empty()) break;
+    position = successors[random() % successors.size()];
   }
   return sample;
+}
+
+// Returns the sorted successors of `positions`, by the reference solver.
+std::vector<Position> list_reference_successors(const Puzzle& puzzle,
+                                                const std::vector<Position>& positions) {
+  reference::MoveGenerator generator(puzzle);
+  std::vector<Position> successors;
+  for (const Position& position : positions)
+    generator.visit_neighbors(position, [&](const Position& next) { successors.push_back(next); });
+  std::ranges::sort(successors);
+  return successors;
 }
 
 Key encode_positions(const PositionSpace& space, const std::vector<Position>& positions) {
@@ -93,11 +106,19 @@ class MoveGeneratorTest : public testing::Test {
  protected:
   ~MoveGeneratorTest() override { hwy::SetSupportedTargetsForTest(0); }
 
-  // Tests the puzzle with its own keys, and with keys that are spread over more words.
   void check_puzzle(const Puzzle& puzzle, std::size_t anchor_budget) {
-    const Sample sample = sample_positions(puzzle, anchor_budget, random_);
-    check_space(*create_position_space(puzzle), sample);
-    check_space(*create_position_space(puzzle, 1 + static_cast<int>(random_() % 32)), sample);
+    const RuleTable rules(puzzle);
+    Sample sample = sample_positions(puzzle, rules, anchor_budget, random_);
+    std::ranges::sort(sample.successors);
+    ASSERT_EQ(sample.successors, list_reference_successors(puzzle, sample.positions));
+    check_spaces(puzzle, rules, sample);
+  }
+
+  // Tests the puzzle with its own keys, and with keys that are spread over more words.
+  void check_spaces(const Puzzle& puzzle, const RuleTable& rules, const Sample& sample) {
+    check_space(*create_position_space(puzzle, rules), sample);
+    check_space(*create_position_space(puzzle, rules, 1 + static_cast<int>(random_() % 32)),
+                sample);
   }
 
   void check_space(const PositionSpace& space, const Sample& sample) {
@@ -150,6 +171,22 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnTilePuzzles) {
   for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     check_puzzle(generate_tile_puzzle(seed), 20'000);
+  }
+}
+
+TEST_F(MoveGeneratorTest, MatchesScalarGeneratorWithoutSomeStepsAndStops) {
+  for (std::uint64_t seed = 0; seed < 800 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    for (const Puzzle& puzzle : {generate_unbounded_puzzle(seed), generate_tile_puzzle(seed)}) {
+      const RuleTable rules = draw_random_rules(puzzle, /*removes_stops=*/seed % 4 == 0, random_);
+      const Sample sample = sample_positions(puzzle, rules, 5'000, random_);
+      check_spaces(puzzle, rules, sample);
+      const std::vector<Position> reverse_successors =
+          ScalarGenerator(rules).list_successors(sample.positions.back());
+      if (sample.positions.size() > 1) {
+        EXPECT_THAT(reverse_successors, testing::Contains(sample.positions.rbegin()[1]));
+      }
+    }
   }
 }
 

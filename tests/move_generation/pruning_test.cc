@@ -13,6 +13,8 @@
 
 #include "puzzle/formats/native_format.h"
 #include "puzzle/position.h"
+#include "puzzle/scalar_generator.h"
+#include "random_rules.h"
 #include "reference/move_generator.h"
 #include "search/keys/duplicate_filter.h"
 #include "search/moves/position_space.h"
@@ -24,15 +26,15 @@ namespace {
 
 using Depth = std::vector<Position>;
 
-// Returns the first depths of the reference search, until `position_limit` positions are known.
-std::vector<Depth> list_first_depths(const Puzzle& puzzle, std::size_t position_limit) {
-  reference::MoveGenerator generator(puzzle);
+// Returns the first depths of a plain search, until `position_limit` positions are known.
+std::vector<Depth> list_first_depths(const Puzzle& puzzle, std::size_t position_limit,
+                                     auto visit_neighbors) {
   std::vector<Depth> depths{{get_start_position(puzzle)}};
   std::set<Position> known_positions{get_start_position(puzzle)};
   while (!depths.back().empty()) {
     Depth next;
     for (const Position& position : depths.back()) {
-      generator.visit_neighbors(position, [&](const Position& neighbor) {
+      visit_neighbors(position, [&](const Position& neighbor) {
         if (known_positions.insert(neighbor).second) next.push_back(neighbor);
       });
       if (known_positions.size() > position_limit) return depths;
@@ -47,9 +49,19 @@ class PruningTest : public testing::Test {
   ~PruningTest() override { hwy::SetSupportedTargetsForTest(0); }
 
   void check_puzzle(const Puzzle& puzzle, std::size_t position_limit) {
-    const std::vector<Depth> depths = list_first_depths(puzzle, position_limit);
+    reference::MoveGenerator generator(puzzle);
+    const auto visit_neighbors = [&](const Position& position, auto visit) {
+      generator.visit_neighbors(position, visit);
+    };
+    check_depths(puzzle, RuleTable(puzzle),
+                 list_first_depths(puzzle, position_limit, visit_neighbors));
+  }
+
+  void check_depths(const Puzzle& puzzle, const RuleTable& rules,
+                    const std::vector<Depth>& depths) {
     const auto space = create_position_space(
-        puzzle, random_() % 2 == 0 ? kMaxWordBitCount : 4 + static_cast<int>(random_() % 20));
+        puzzle, rules,
+        random_() % 2 == 0 ? kMaxWordBitCount : 4 + static_cast<int>(random_() % 20));
     std::vector<std::vector<Key>> keys(depths.size());
     for (std::size_t depth = 0; depth < depths.size(); ++depth) {
       for (const Position& position : depths[depth]) {
@@ -131,6 +143,19 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     check_puzzle(generate_unbounded_puzzle(seed), 800);
+  }
+  EXPECT_LT(successor_count_, neighbor_count_);
+}
+
+TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthWithoutSomeSteps) {
+  for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Puzzle puzzle = generate_unbounded_puzzle(seed);
+    ScalarGenerator generator(draw_random_rules(puzzle, /*removes_stops=*/false, random_));
+    const auto visit_neighbors = [&](const Position& position, auto visit) {
+      std::ranges::for_each(generator.list_successors(position), visit);
+    };
+    check_depths(puzzle, generator.get_rules(), list_first_depths(puzzle, 800, visit_neighbors));
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }

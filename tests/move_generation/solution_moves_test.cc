@@ -1,4 +1,4 @@
-#include "search/moves/solution_moves.h"
+#include "puzzle/labeled_moves.h"
 
 #include "puzzle/test_helpers.h"
 

@@ -79,7 +79,7 @@ void count_completions(std::size_t cell_count, PieceGroup& group) {
 }  // namespace
 
 std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
-  std::vector<BoardMask> anchors = find_reachable_anchors(puzzle);
+  std::vector<BoardMask> anchors = find_reachable_anchors(puzzle, RuleTable(puzzle));
   const std::vector<std::size_t> group_ids = assign_group_ids(puzzle, anchors);
   const std::vector<PieceView> pieces = list_pieces(puzzle);
   std::map<std::size_t, std::map<CellIndex, std::size_t>> piece_indices;

@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "base/check.h"
+#include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "puzzle/solution.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_sorter.h"
 #include "search/local/local_search.h"
-#include "search/moves/solution_moves.h"
 
 namespace neroli {
 namespace {
@@ -59,6 +59,7 @@ std::string format_board(const Puzzle& puzzle, const PieceAnchors& anchors) {
 void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& visit) {
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
+  ScalarGenerator scalar_generator(puzzle);
   const std::size_t word_count = space->get_key_word_count();
   LocalSearch search(space, {.merge_threshold_bytes = kCommandMergeThresholdBytes});
   std::vector<KeyWord> goal_keys = collect_goal_keys(search);
@@ -69,13 +70,13 @@ void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& v
     sort_unique_keys(keys, word_count);
     for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
       const auto key = std::span(keys).subspan(offset, word_count);
-      const PieceAnchors anchors = assign_labels(puzzle, space->decode_key(key));
+      PieceAnchors anchors = assign_labels(puzzle, space->decode_key(key));
       Hint hint{format_board(puzzle, anchors), std::nullopt, std::nullopt};
       if (is_solvable) hint.moves_left = search.get_depth();
       if (hint.moves_left > 0U) {
         hint.next_move = format_card_move(
-            puzzle,
-            derive_move(puzzle, anchors, find_neighbor(*space, *generator, key, nearer_keys)));
+            puzzle, derive_move(puzzle, scalar_generator, anchors,
+                                find_neighbor(*space, *generator, key, nearer_keys)));
       }
       visit(hint);
     }

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "puzzle/labeled_moves.h"
 #include "reference/solver.h"
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
-#include "search/moves/solution_moves.h"
 #include "search/runs/run.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/support/bottleneck_puzzle.h"

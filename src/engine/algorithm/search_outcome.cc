@@ -6,7 +6,7 @@
 
 #include "engine/algorithm/search_phase.h"
 #include "engine/protocol/round_summary.h"
-#include "search/moves/solution_moves.h"
+#include "puzzle/labeled_moves.h"
 
 namespace neroli {
 namespace {

@@ -3,6 +3,7 @@
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/formats/test_helpers.h"
 #include "puzzle/position.h"
+#include "puzzle/scalar_generator.h"
 
 namespace neroli {
 namespace {
@@ -162,7 +163,7 @@ TEST(JimSlideTest, DistinguishesTypesOfEqualShapeAndFixesDoublyLockedOnes) {
       "(2,0)\n";
   EXPECT_THAT(list_class_labels(parse_puzzle(text)), ElementsAre("A", "BC"));
   const Puzzle locked = parse_puzzle(text + "lockx: 2\nlocky: 2");
-  EXPECT_THAT(list_legal_steps(locked, get_start_position(locked)), IsEmpty());
+  EXPECT_THAT(ScalarGenerator(locked).list_steps(get_start_position(locked)), IsEmpty());
 }
 
 TEST(JimSlideTest, NamesTheLineAndCauseOfEachError) {

@@ -16,18 +16,21 @@ namespace neroli {
 
 namespace {
 
-std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const PieceClass& piece_class) {
+constexpr RuleSet kMatrixRules = kBasicRules;
+
+std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const RuleTable& rules,
+                                              std::size_t class_index) {
   std::vector<CellIndex> anchors;
   std::vector<bool> is_listed(puzzle.terrain.size());
   const auto add_anchor = [&](CellIndex anchor) {
     if (!is_listed[anchor]) anchors.push_back(anchor);
     is_listed[anchor] = true;
   };
-  for (const Piece& piece : piece_class.pieces) add_anchor(piece.start_anchor);
+  for (const Piece& piece : puzzle.classes[class_index].pieces) add_anchor(piece.start_anchor);
   for (std::size_t index = 0; index < anchors.size();) {
     const CellIndex anchor = anchors[index++];
-    for (const CellOffset step : kStepOffsets) {
-      if (const auto next = step_anchor(puzzle, piece_class, anchor, step)) add_anchor(*next);
+    for (const Direction direction : kStepDirections) {
+      if (const auto next = rules.take_step(class_index, anchor, direction)) add_anchor(*next);
     }
   }
   return anchors;
@@ -60,11 +63,14 @@ std::vector<CellSet> number_cells(const Puzzle& puzzle, const std::vector<Item>&
 
 ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
     : class_count_(puzzle.classes.size()) {
+  const RuleTable rules(puzzle);
+  if (!rules.is_supported_by(kMatrixRules))
+    throw RepresentationError("bit matrices do not support the rules of this puzzle");
   for (std::uint16_t class_index = 0; class_index != class_count_; ++class_index) {
     const PieceClass& piece_class = puzzle.classes[class_index];
     piece_classes_.insert(piece_classes_.end(), piece_class.pieces.size(), class_index);
     empty_count_ -= static_cast<int>(piece_class.pieces.size() * piece_class.shape.size());
-    for (const CellIndex anchor : list_reachable_anchors(puzzle, piece_class)) {
+    for (const CellIndex anchor : list_reachable_anchors(puzzle, rules, class_index)) {
       items_.push_back({.class_index = class_index, .anchor = anchor});
     }
   }
@@ -74,7 +80,7 @@ ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
          get_covered_cells(puzzle, puzzle.classes[item.class_index], item.anchor)) {
       item.cells |= bits[cell];
     }
-    if (puzzle.metric == Metric::kStep) {
+    if (rules.is_bipartite()) {
       item.parity = ((item.anchor / puzzle.column_count) + (item.anchor % puzzle.column_count)) % 2;
     }
   }
@@ -89,7 +95,7 @@ ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
   std::ranges::stable_sort(items_, {},
                            [](const Item& item) { return std::countr_zero(item.cells); });
   assign_count_fields(puzzle);
-  index_items(puzzle);
+  index_items(rules);
 }
 
 // The fields fit, because there are no more items in a word than cells.
@@ -113,8 +119,8 @@ void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
   }
 }
 
-void ItemBoard::index_items(const Puzzle& puzzle) {
-  items_by_anchor_.assign(class_count_ + 1, std::vector(puzzle.terrain.size(), kNoItem));
+void ItemBoard::index_items(const RuleTable& rules) {
+  items_by_anchor_.assign(class_count_ + 1, std::vector(rules.get_cell_count(), kNoItem));
   for (ItemIndex index = 0; index != items_.size(); ++index) {
     const Item& item = items_[index];
     items_by_anchor_[item.class_index][item.anchor] = index;
@@ -122,9 +128,8 @@ void ItemBoard::index_items(const Puzzle& puzzle) {
   }
   for (Item& item : items_) {
     if (!is_piece(item)) continue;
-    for (std::size_t direction = 0; direction < kStepOffsets.size(); ++direction) {
-      const auto next = step_anchor(puzzle, puzzle.classes[item.class_index], item.anchor,
-                                    kStepOffsets[direction]);
+    for (const Direction direction : kStepDirections) {
+      const auto next = rules.take_step(item.class_index, item.anchor, direction);
       if (next) item.steps[direction] = find_item(item.class_index, *next);
     }
   }

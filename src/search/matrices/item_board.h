@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "puzzle/puzzle.h"
+#include "puzzle/rule_table.h"
 
 namespace neroli {
 
@@ -36,14 +36,15 @@ struct Item {
   CellIndex anchor = 0;           // On the puzzle's board.
   // Under the step metric, a move changes this bit of its piece. Otherwise it is 0.
   std::uint8_t parity = 0;
-  std::array<ItemIndex, 4> steps{kNoItem, kNoItem, kNoItem, kNoItem};  // By direction.
+  std::array<ItemIndex, 4> steps{kNoItem, kNoItem, kNoItem, kNoItem};  // By Direction.
 };
 
 // A puzzle as an exact cover of cells by items. Each class has only the placements that its pieces
 // can reach on an otherwise empty board. Immutable.
 class ItemBoard {
  public:
-  // Throws RepresentationError if the pieces can cover more than kMaxItemCellCount cells.
+  // Throws RepresentationError if the pieces can cover more than kMaxItemCellCount cells, or if
+  // the puzzle has a rule that matrices do not support.
   ItemBoard(const Puzzle& puzzle, Orientation orientation);
 
   [[nodiscard]] const std::vector<Item>& get_items() const { return items_; }
@@ -69,7 +70,7 @@ class ItemBoard {
 
  private:
   void assign_count_fields(const Puzzle& puzzle);
-  void index_items(const Puzzle& puzzle);
+  void index_items(const RuleTable& rules);
 
   std::size_t class_count_;
   std::vector<std::uint16_t> piece_classes_;  // By index in a Position.

@@ -27,11 +27,11 @@ std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, Ite
   struct Path {
     ItemIndex end = 0;
     CellSet swept_cells = 0;
-    unsigned next_directions = 0;  // A bit each.
+    DirectionSet next_directions = 0;
   };
   const CellSet source_cells = board.get_item(source).cells;
   std::map<ItemIndex, std::vector<CellSet>> sweeps_by_target;
-  std::vector<Path> paths{{source, source_cells, 0xF}};
+  std::vector<Path> paths{{source, source_cells, kAllDirections}};
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if (index > max_path_count) {
       throw RepresentationError(
@@ -39,17 +39,17 @@ std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, Ite
                       board.get_empty_count()));
     }
     const Path path = paths[index];
-    for (unsigned directions = path.next_directions; directions != 0;
-         directions &= directions - 1) {
-      const ItemIndex target = board.get_item(path.end).steps[std::countr_zero(directions)];
+    for (const Direction direction : kStepDirections) {
+      if (((path.next_directions >> direction) & 1) == 0) continue;
+      const ItemIndex target = board.get_item(path.end).steps[direction];
       if (target == kNoItem || target == source) continue;
       const CellSet swept_cells = path.swept_cells | board.get_item(target).cells;
       if (std::popcount(swept_cells ^ source_cells) > board.get_empty_count() ||
-          !insert_minimal_set(sweeps_by_target[target], swept_cells) || metric == Metric::kStep) {
+          !insert_minimal_set(sweeps_by_target[target], swept_cells)) {
         continue;
       }
-      paths.push_back(
-          {target, swept_cells, metric == Metric::kSlide ? directions & -directions : 0xF});
+      if (const DirectionSet next_directions = get_next_directions(metric, direction))
+        paths.push_back({target, swept_cells, next_directions});
     }
   }
   const auto get_first_cells = [&](ItemIndex piece, CellSet swept_cells) {

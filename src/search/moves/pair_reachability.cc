@@ -22,8 +22,10 @@ constexpr std::size_t kUnreached = SIZE_MAX;
 // only the facts that can hold.
 class PairAnalysis {
  public:
-  explicit PairAnalysis(const Puzzle& puzzle)
-      : puzzle_(puzzle), index_by_code_(get_code(puzzle.classes.size(), 0), kUnreached) {}
+  PairAnalysis(const Puzzle& puzzle, const RuleTable& rules)
+      : puzzle_(puzzle),
+        rules_(rules),
+        index_by_code_(get_code(puzzle.classes.size(), 0), kUnreached) {}
 
   // Returns false if more than kMaxFactCount facts can hold.
   bool find_fixed_point() {
@@ -84,8 +86,8 @@ class PairAnalysis {
   void add_steps(std::size_t class_index, CellIndex anchor) {
     const PieceClass& piece_class = puzzle_.classes[class_index];
     const std::vector<CellIndex> cells = get_covered_cells(puzzle_, piece_class, anchor);
-    for (const CellOffset offset : kStepOffsets) {
-      const std::optional<CellIndex> next = step_anchor(puzzle_, piece_class, anchor, offset);
+    for (const Direction direction : kStepDirections) {
+      const std::optional<CellIndex> next = rules_.take_step(class_index, anchor, direction);
       if (!next) continue;
       const std::vector<CellIndex> next_cells = get_covered_cells(puzzle_, piece_class, *next);
       Step step{{get_code(class_index, anchor)}, {get_code(class_index, *next)}};
@@ -155,6 +157,7 @@ class PairAnalysis {
   }
 
   const Puzzle& puzzle_;
+  const RuleTable& rules_;
   std::vector<std::size_t> index_by_code_;
   std::vector<Fact> facts_;
   std::deque<Step> steps_;  // Grows while one of them is applied.
@@ -163,8 +166,9 @@ class PairAnalysis {
 
 }  // namespace
 
-std::optional<std::vector<BoardMask>> find_anchors_by_fact_pairs(const Puzzle& puzzle) {
-  PairAnalysis analysis(puzzle);
+std::optional<std::vector<BoardMask>> find_anchors_by_fact_pairs(const Puzzle& puzzle,
+                                                                 const RuleTable& rules) {
+  PairAnalysis analysis(puzzle, rules);
   if (!analysis.find_fixed_point()) return std::nullopt;
   std::vector<BoardMask> anchors;
   for (const PieceView& piece : list_pieces(puzzle))

@@ -11,6 +11,7 @@ namespace neroli {
 // is an empty cell or a piece of some class on an anchor. A step is excluded unless each two of the
 // facts that it needs can hold together, which is the h^2 analysis of planning. Returns
 // std::nullopt if too many facts can hold.
-std::optional<std::vector<BoardMask>> find_anchors_by_fact_pairs(const Puzzle& puzzle);
+std::optional<std::vector<BoardMask>> find_anchors_by_fact_pairs(const Puzzle& puzzle,
+                                                                 const RuleTable& rules);
 
 }  // namespace neroli

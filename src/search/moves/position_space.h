@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "puzzle/puzzle.h"
+#include "puzzle/rule_table.h"
 #include "search/keys/key.h"
 #include "search/moves/reduction.h"
 
@@ -102,6 +102,11 @@ inline constexpr int kMaxWordBitCount = 63;
 
 // Tests pass a smaller `word_bit_limit` to give any puzzle wide keys.
 std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
+                                                           int word_bit_limit = kMaxWordBitCount);
+
+// The same with the steps and stops of `rules`. It has the fastest generator that supports them.
+std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
+                                                           const RuleTable& rules,
                                                            int word_bit_limit = kMaxWordBitCount);
 
 // Returns a space with the same keys whose get_reduction() is not null, or null if there is none.

@@ -8,7 +8,7 @@ namespace neroli {
 namespace {
 
 struct PieceRange {
-  const PieceClass* piece_class = nullptr;
+  std::size_t class_index = 0;
   BoardMask shape;
   BoardMask fixed_cells;  // Those that it covers from all of `anchors`.
   BoardMask anchors;
@@ -16,7 +16,7 @@ struct PieceRange {
 };
 
 // Returns true if the range has grown.
-bool extend_range(const Puzzle& puzzle, const BoardMask& blocked_cells, PieceRange& range) {
+bool extend_range(const RuleTable& rules, const BoardMask& blocked_cells, PieceRange& range) {
   bool has_grown = false;
   for (std::vector<CellIndex> stack = std::exchange(range.frontier, {}); !stack.empty();) {
     const CellIndex anchor = stack.back();
@@ -30,8 +30,8 @@ bool extend_range(const Puzzle& puzzle, const BoardMask& blocked_cells, PieceRan
     has_grown = true;
     range.anchors.set(anchor);
     range.fixed_cells &= cells;
-    for (const CellOffset step : kStepOffsets) {
-      if (const auto next = step_anchor(puzzle, *range.piece_class, anchor, step))
+    for (const Direction direction : kStepDirections) {
+      if (const auto next = rules.take_step(range.class_index, anchor, direction))
         stack.push_back(*next);
     }
   }
@@ -48,19 +48,19 @@ BoardMask create_shape_mask(const Puzzle& puzzle, const PieceClass& piece_class)
   return shape;
 }
 
-std::vector<BoardMask> find_reachable_anchors(const Puzzle& puzzle) {
+std::vector<BoardMask> find_reachable_anchors(const Puzzle& puzzle, const RuleTable& rules) {
   std::vector<PieceRange> ranges;
   BoardMask fixed_cells;
   for (const PieceView& view : list_pieces(puzzle)) {
     const BoardMask shape = create_shape_mask(puzzle, *view.piece_class);
     const CellIndex anchor = view.piece->start_anchor;
-    ranges.push_back({view.piece_class, shape, shape << anchor, {}, {anchor}});
+    ranges.push_back({view.class_index, shape, shape << anchor, {}, {anchor}});
     fixed_cells |= ranges.back().fixed_cells;
   }
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     for (PieceRange& range : ranges) {
       fixed_cells ^= range.fixed_cells;
-      has_grown |= extend_range(puzzle, fixed_cells, range);
+      has_grown |= extend_range(rules, fixed_cells, range);
       fixed_cells ^= range.fixed_cells;
     }
   }

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "puzzle/definition.h"
-#include "puzzle/puzzle.h"
+#include "puzzle/rule_table.h"
 
 namespace neroli {
 
@@ -16,6 +16,6 @@ BoardMask create_shape_mask(const Puzzle& puzzle, const PieceClass& piece_class)
 
 // Returns a superset of the anchors that each piece can reach, in the order of list_pieces. A step
 // is excluded if another piece blocks it from all of its own anchors.
-std::vector<BoardMask> find_reachable_anchors(const Puzzle& puzzle);
+std::vector<BoardMask> find_reachable_anchors(const Puzzle& puzzle, const RuleTable& rules);
 
 }  // namespace neroli

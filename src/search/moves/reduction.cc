@@ -21,9 +21,9 @@ using AnchorTree = std::map<CellIndex, AnchorNode>;
 // other piece can cover any of its cells.
 class ImplicitAnchorFinder {
  public:
-  ImplicitAnchorFinder(const Puzzle& puzzle, const PieceView& piece, const BoardMask& anchors,
-                       const BoardMask& shared_cells)
-      : puzzle_(puzzle), piece_(piece), anchors_(anchors) {
+  ImplicitAnchorFinder(const Puzzle& puzzle, const RuleTable& rules, const PieceView& piece,
+                       const BoardMask& anchors, const BoardMask& shared_cells)
+      : puzzle_(puzzle), rules_(rules), piece_(piece), anchors_(anchors) {
     const BoardMask shape = create_shape_mask(puzzle, *piece.piece_class);
     for (std::size_t anchor = 0; anchor < puzzle.terrain.size(); ++anchor) {
       private_anchors_[anchor] = anchors[anchor] && anchor != piece.piece->start_anchor &&
@@ -45,8 +45,8 @@ class ImplicitAnchorFinder {
   }
 
  private:
-  [[nodiscard]] std::optional<CellIndex> take_step(CellIndex anchor, CellOffset step) const {
-    return step_anchor(puzzle_, *piece_.piece_class, anchor, step);
+  [[nodiscard]] std::optional<CellIndex> take_step(CellIndex anchor, Direction direction) const {
+    return rules_.take_step(piece_.class_index, anchor, direction);
   }
 
   // A move is one step, or with `slides` any number in one direction.
@@ -55,9 +55,9 @@ class ImplicitAnchorFinder {
     std::vector<CellIndex> queue{root};
     for (std::size_t index = 0; index < queue.size(); ++index) {
       const AnchorNode child{tree[queue[index]].distance + 1, queue[index]};
-      for (const CellOffset step : kStepOffsets) {
-        for (auto next = take_step(child.parent, step); next && private_anchors_[*next];
-             next = slides ? take_step(*next, step) : std::nullopt) {
+      for (const Direction direction : kStepDirections) {
+        for (auto next = take_step(child.parent, direction); next && private_anchors_[*next];
+             next = slides ? take_step(*next, direction) : std::nullopt) {
           const auto [entry, is_new] = tree.try_emplace(*next, child);
           if (is_new) queue.push_back(*next);
           AnchorNode& node = entry->second;
@@ -73,8 +73,8 @@ class ImplicitAnchorFinder {
       const AnchorTree& component) const {
     std::vector<std::pair<CellIndex, CellIndex>> steps;
     for (const auto& [anchor, node] : component) {
-      for (const CellOffset step : kStepOffsets) {
-        const std::optional<CellIndex> outer = take_step(anchor, step);
+      for (const Direction direction : kStepDirections) {
+        const std::optional<CellIndex> outer = take_step(anchor, direction);
         if (outer && anchors_[*outer] && !private_anchors_[*outer])
           steps.emplace_back(anchor, *outer);
       }
@@ -112,6 +112,7 @@ class ImplicitAnchorFinder {
   }
 
   const Puzzle& puzzle_;
+  const RuleTable& rules_;
   PieceView piece_;
   const BoardMask& anchors_;
   BoardMask private_anchors_;
@@ -130,8 +131,9 @@ std::uint32_t Reduction::get_delay(const Position& position) const {
   return anchor == nullptr ? 0 : anchor->delay;
 }
 
-std::optional<Reduction> find_reduction(const Puzzle& puzzle,
+std::optional<Reduction> find_reduction(const Puzzle& puzzle, const RuleTable& rules,
                                         const std::vector<BoardMask>& anchors) {
+  if (!rules.is_supported_by(kReductionRules)) return std::nullopt;
   const std::vector<PieceView> pieces = list_pieces(puzzle);
   BoardMask coverable_cells;
   BoardMask shared_cells;
@@ -147,7 +149,8 @@ std::optional<Reduction> find_reduction(const Puzzle& puzzle,
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     if (pieces[index].piece_class->pieces.size() > 1) continue;
     std::vector<ImplicitAnchor> found =
-        ImplicitAnchorFinder(puzzle, pieces[index], anchors[index], shared_cells).list_anchors();
+        ImplicitAnchorFinder(puzzle, rules, pieces[index], anchors[index], shared_cells)
+            .list_anchors();
     if (found.size() > best.anchors.size()) best = {index, std::move(found)};
   }
   return best.anchors.empty() ? std::nullopt : std::optional(std::move(best));

@@ -31,9 +31,11 @@ struct Reduction {
   [[nodiscard]] std::uint32_t get_delay(const Position& position) const;
 };
 
+inline constexpr RuleSet kReductionRules = kBasicRules;
+
 // Returns the reduction with the most anchors, if the puzzle has any. `anchors` has a
 // connected superset of those that each piece can reach.
-std::optional<Reduction> find_reduction(const Puzzle& puzzle,
+std::optional<Reduction> find_reduction(const Puzzle& puzzle, const RuleTable& rules,
                                         const std::vector<BoardMask>& anchors);
 
 }  // namespace neroli

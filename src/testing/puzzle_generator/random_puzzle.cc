@@ -10,6 +10,7 @@
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
+#include "puzzle/scalar_generator.h"
 #include "reference/solver.h"
 
 namespace neroli {
@@ -232,9 +233,10 @@ class Generator {
         if (puzzle.terrain[cell] == Terrain::kGate) piece_class.is_cell_allowed[cell] = true;
       }
     }
+    ScalarGenerator generator(puzzle);
     PieceAnchors anchors = get_start_position(puzzle);
     for (int count = draw_integer(10, 150); count > 0; --count) {
-      const std::vector<PieceStep> steps = list_legal_steps(puzzle, anchors);
+      const std::vector<PieceStep> steps = generator.list_steps(anchors);
       if (steps.empty()) break;
       const PieceStep step = steps[draw_index(steps.size())];
       anchors[step.piece_index] = step.destination;
@@ -245,7 +247,8 @@ class Generator {
   void draw_target() {
     const Puzzle puzzle = resolve_draft(/*is_distinct=*/true);
     const std::vector<PieceView> pieces = list_pieces(puzzle);
-    const std::vector<PieceStep> steps = list_legal_steps(puzzle, get_start_position(puzzle));
+    const std::vector<PieceStep> steps =
+        ScalarGenerator(puzzle).list_steps(get_start_position(puzzle));
     const PieceView target =
         pieces[steps.empty() ? 0 : steps[draw_index(steps.size())].piece_index];
     definition_.target = target.piece->label;

@@ -8,6 +8,7 @@
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
+#include "puzzle/scalar_generator.h"
 #include "reference/solver.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 
@@ -88,9 +89,10 @@ class YardGenerator {
   }
 
   std::string draw_goal(const Puzzle& puzzle, CellGrid grid) {
+    ScalarGenerator generator(puzzle);
     PieceAnchors anchors = get_start_position(puzzle);
     for (int count = draw_below(300); count > 0; --count) {
-      const std::vector<PieceStep> steps = list_legal_steps(puzzle, anchors);
+      const std::vector<PieceStep> steps = generator.list_steps(anchors);
       if (steps.empty()) break;
       const PieceStep step = steps[random_() % steps.size()];
       anchors[step.piece_index] = step.destination;

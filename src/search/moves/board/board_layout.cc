@@ -128,8 +128,12 @@ Region join_regions(const std::vector<Region>& regions) {
 
 class BoardPlanner {
  public:
-  BoardPlanner(const Puzzle& puzzle, const std::vector<BoardMask>& anchors, int word_bit_limit)
-      : puzzle_(puzzle), word_bit_limit_(word_bit_limit), regions_(find_regions(puzzle, anchors)) {
+  BoardPlanner(const Puzzle& puzzle, const RuleTable& rules, const std::vector<BoardMask>& anchors,
+               int word_bit_limit)
+      : puzzle_(puzzle),
+        rules_(rules),
+        word_bit_limit_(word_bit_limit),
+        regions_(find_regions(puzzle, anchors)) {
     layout_.piece_anchors = anchors;
     layout_.metric = puzzle.metric;
     layout_.goal_tree = create_goal_tree(puzzle.goals);
@@ -152,7 +156,7 @@ class BoardPlanner {
       const PieceClass& piece_class = puzzle_.classes[index];
       identical_pieces_.push_back({layout_.piece_count, piece_class.pieces.size()});
       if (variant == LayoutVariant::kBitboard) regions_[index] = {join_regions(regions_[index])};
-      for (const Region& region : regions_[index]) add_class(piece_class, region);
+      for (const Region& region : regions_[index]) add_class(index, region);
     }
     // With one empty cell, the only step that can follow a step of the same piece is its reverse.
     if (layout_.count_empty_cells() == 1) layout_.metric = Metric::kStep;
@@ -170,10 +174,6 @@ class BoardPlanner {
   }
 
  private:
-  [[nodiscard]] bool is_on_board(CellOffset cell) const {
-    return cell.row >= 0 && cell.row < puzzle_.row_count && cell.column >= 0 &&
-           cell.column < puzzle_.column_count;
-  }
   [[nodiscard]] int get_cell_index(CellOffset cell) const {
     return (cell.row * puzzle_.column_count) + cell.column;
   }
@@ -181,7 +181,7 @@ class BoardPlanner {
     return (offset.row * layout_.row_stride) + offset.column;
   }
   [[nodiscard]] int get_bit(CellOffset cell) const {
-    return is_on_board(cell) ? layout_.bit_by_cell[get_cell_index(cell)] : -1;
+    return layout_.bit_by_cell[get_cell_index(cell)];
   }
 
   // Numbers the cells of the smallest rectangle that contains every cell that a piece can cover.
@@ -216,7 +216,8 @@ class BoardPlanner {
     return layout_.is_bit_sliced ? OffsetSet{offsets, {}, {}} : factor_offsets(offsets);
   }
 
-  void add_class(const PieceClass& piece_class, const Region& region) {
+  void add_class(std::size_t class_index, const Region& region) {
+    const PieceClass& piece_class = puzzle_.classes[class_index];
     const std::vector<CellOffset>& anchors = region.anchors;
     BoardClass& board_class = layout_.classes.emplace_back();
     board_class.piece_indices.resize(region.piece_count);
@@ -235,8 +236,8 @@ class BoardPlanner {
       for (const int offset : board_class.shape.offsets) layout_.floor.set_bit(bit + offset);
     }
     board_class.reachable_anchors = board_class.anchors;
-    board_class.horizontal = plan_axis(piece_class, anchors, {0, 1}, board_class);
-    board_class.vertical = plan_axis(piece_class, anchors, {1, 0}, board_class);
+    board_class.horizontal = plan_axis(class_index, anchors, kRight, board_class);
+    board_class.vertical = plan_axis(class_index, anchors, kDown, board_class);
   }
 
   // Returns the offsets of the cells of the shape whose neighbor at `step` is outside the shape.
@@ -251,8 +252,10 @@ class BoardPlanner {
   }
 
   // Also adds the axis to the mobility of `board_class`.
-  StepAxis plan_axis(const PieceClass& piece_class, const std::vector<CellOffset>& anchors,
-                     CellOffset step, BoardClass& board_class) const {
+  StepAxis plan_axis(std::size_t class_index, const std::vector<CellOffset>& anchors,
+                     Direction direction, BoardClass& board_class) const {
+    const PieceClass& piece_class = puzzle_.classes[class_index];
+    const CellOffset step = direction == kRight ? CellOffset{0, 1} : CellOffset{1, 0};
     StepAxis axis{.edges = {},
                   .forward_cells = create_offset_set({0}),
                   .backward_cells = create_offset_set({0})};
@@ -262,7 +265,8 @@ class BoardPlanner {
     // Assumes that one cell in four is empty.
     board_class.mobility += 1U << (24 - 2 * std::min<std::size_t>(forward_offsets.size(), 12));
     for (const CellOffset anchor : anchors) {
-      const int bit = get_bit(add_offsets(anchor, step));
+      const auto next = rules_.take_step(class_index, get_cell_index(anchor), direction);
+      const int bit = next ? layout_.bit_by_cell[*next] : -1;
       if (bit >= 0 && board_class.anchors.has_bit(bit)) axis.edges.set_bit(get_bit(anchor));
     }
     if (axis.edges == Bitboard{}) return axis;
@@ -345,20 +349,23 @@ class BoardPlanner {
   }
 
   const Puzzle& puzzle_;
+  const RuleTable& rules_;
   int word_bit_limit_;
   std::vector<std::vector<Region>> regions_;  // By class of the puzzle.
   BoardLayout layout_;
   std::vector<PieceRange> identical_pieces_;  // By class of the puzzle.
 };
 
-BoardLayout choose_layout(const Puzzle& puzzle, const std::vector<BoardMask>& anchors,
-                          int word_bit_limit) {
-  const BoardPlanner planner(puzzle, anchors, word_bit_limit);
+BoardLayout choose_layout(const Puzzle& puzzle, const RuleTable& rules,
+                          const std::vector<BoardMask>& anchors, int word_bit_limit) {
+  const BoardPlanner planner(puzzle, rules, anchors, word_bit_limit);
   const auto plan_variant = [&](LayoutVariant variant) {
     return BoardPlanner(planner).plan_layout(variant);
   };
   const bool is_large = planner.get_cell_count() > kMaxOneWordCellCount;
-  if (is_large && !planner.fits_two_word_boards()) return plan_variant(LayoutVariant::kBitSliced);
+  if (!rules.is_supported_by(kBitboardGeneratorRules) ||
+      (is_large && !planner.fits_two_word_boards()))
+    return plan_variant(LayoutVariant::kBitSliced);
   BoardLayout layout = plan_variant(LayoutVariant::kBitboard);
   if (layout.key_word_count > 1) {
     BoardLayout split = plan_variant(LayoutVariant::kBitboardWithClassPerRegion);
@@ -391,12 +398,13 @@ std::size_t BoardLayout::count_empty_cells() const {
   return count;
 }
 
-BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit) {
-  BoardLayout layout = choose_layout(puzzle, find_reachable_anchors(puzzle), word_bit_limit);
+BoardLayout plan_board_layout(const Puzzle& puzzle, const RuleTable& rules, int word_bit_limit) {
+  BoardLayout layout =
+      choose_layout(puzzle, rules, find_reachable_anchors(puzzle, rules), word_bit_limit);
   if (layout.key_word_count == 1) return layout;
-  const std::optional<std::vector<BoardMask>> anchors = find_anchors_by_fact_pairs(puzzle);
+  const std::optional<std::vector<BoardMask>> anchors = find_anchors_by_fact_pairs(puzzle, rules);
   if (!anchors) return layout;
-  BoardLayout tight = choose_layout(puzzle, *anchors, word_bit_limit);
+  BoardLayout tight = choose_layout(puzzle, rules, *anchors, word_bit_limit);
   return tight.key_word_count < layout.key_word_count ? std::move(tight) : std::move(layout);
 }
 

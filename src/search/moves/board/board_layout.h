@@ -151,7 +151,12 @@ struct BoardLayout {
   [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;
 };
 
-BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
+// The flood fill of the bitboard generator ignores the vertical edges.
+inline constexpr RuleSet kBitboardGeneratorRules = kBasicRules;
+inline constexpr RuleSet kSlicedGeneratorRules = kBlockedStepsRule;
+
+// The layout is bit-sliced if `rules` exceed kBitboardGeneratorRules. Its keys suit every rule.
+BoardLayout plan_board_layout(const Puzzle& puzzle, const RuleTable& rules, int word_bit_limit);
 
 // A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.
 void assign_key_fields(BoardLayout& layout, int word_bit_limit);

@@ -22,13 +22,11 @@ ConfinedPiece place_piece(const Puzzle& puzzle, std::size_t class_index, int sta
   const int column = start_anchor % puzzle.column_count;
   const int stride = is_horizontal ? 1 : puzzle.column_count;
   const int first_cell = is_horizontal ? start_anchor - column : column;
-  const int cell_count = is_horizontal ? puzzle.column_count : puzzle.row_count;
   return {.piece = {.class_index = class_index,
                     .lane = is_horizontal ? row : puzzle.row_count + column,
                     .length = static_cast<int>(piece_class.shape.size()),
                     .cell_stride = stride},
           .first_lane_cell = first_cell,
-          .last_lane_cell = first_cell + (stride * (cell_count - 1)),
           .start_anchor = start_anchor,
           .first_anchor = start_anchor,
           .last_anchor = start_anchor};
@@ -37,7 +35,8 @@ ConfinedPiece place_piece(const Puzzle& puzzle, std::size_t class_index, int sta
 // Widens the intervals until they contain every reachable anchor. A step out of an interval is
 // ruled out only if some piece blocks it from all anchors of its own, so gridlocked pieces get no
 // key bits. Precondition: `pieces` is sorted by lane and anchor.
-void widen_intervals(const Puzzle& puzzle, std::vector<ConfinedPiece>& pieces) {
+void widen_intervals(const Puzzle& puzzle, const RuleTable& rules,
+                     std::vector<ConfinedPiece>& pieces) {
   for (bool is_changed = true; is_changed;) {
     is_changed = false;
     std::vector<bool> is_always_covered(puzzle.terrain.size());
@@ -49,24 +48,24 @@ void widen_intervals(const Puzzle& puzzle, std::vector<ConfinedPiece>& pieces) {
     }
     for (std::size_t index = 0; index < pieces.size(); ++index) {
       ConfinedPiece& confined = pieces[index];
-      const auto can_enter = [&](int cell) {
-        return cell >= confined.first_lane_cell && cell <= confined.last_lane_cell &&
-               !is_always_covered[cell] &&
-               puzzle.classes[confined.piece.class_index].is_cell_allowed[cell];
+      const bool is_horizontal = confined.piece.lane < puzzle.row_count;
+      const auto can_enter = [&](int cell, int anchor, Direction direction) {
+        return rules.take_step(confined.piece.class_index, anchor, direction) &&
+               !is_always_covered[cell];
       };
       const auto is_in_lane = [&](std::size_t other_index) {
         return other_index < pieces.size() && pieces[other_index].piece.lane == confined.piece.lane;
       };
       const int stride = confined.piece.cell_stride;
       const int lower_cell = confined.first_anchor - stride;
-      if (can_enter(lower_cell) &&
+      if (can_enter(lower_cell, confined.first_anchor, is_horizontal ? kLeft : kUp) &&
           (!is_in_lane(index - 1) ||
            pieces[index - 1].first_anchor + pieces[index - 1].get_extent() <= lower_cell)) {
         confined.first_anchor -= stride;
         is_changed = true;
       }
       const int upper_cell = confined.last_anchor + confined.get_extent();
-      if (can_enter(upper_cell) &&
+      if (can_enter(upper_cell, confined.last_anchor, is_horizontal ? kRight : kDown) &&
           (!is_in_lane(index + 1) || upper_cell < pieces[index + 1].last_anchor)) {
         confined.last_anchor += stride;
         is_changed = true;
@@ -77,7 +76,7 @@ void widen_intervals(const Puzzle& puzzle, std::vector<ConfinedPiece>& pieces) {
 
 }  // namespace
 
-std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle) {
+std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle, const RuleTable& rules) {
   if (!std::ranges::all_of(puzzle.classes, is_confined_to_lane)) return {};
   std::vector<ConfinedPiece> pieces;
   for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
@@ -88,8 +87,14 @@ std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle) {
   std::ranges::sort(pieces, {}, [](const ConfinedPiece& confined) {
     return std::pair(confined.piece.lane, confined.first_anchor);
   });
-  widen_intervals(puzzle, pieces);
+  widen_intervals(puzzle, rules, pieces);
   return pieces;
+}
+
+std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle) {
+  const RuleTable rules(puzzle);
+  if (!rules.is_supported_by(kLabelRules)) return {};
+  return list_confined_pieces(puzzle, rules);
 }
 
 }  // namespace neroli

@@ -11,7 +11,6 @@ namespace neroli {
 struct ConfinedPiece {
   LanePiece piece;
   int first_lane_cell = 0;
-  int last_lane_cell = 0;
   int start_anchor = 0;
   int first_anchor = 0;
   int last_anchor = 0;
@@ -21,6 +20,11 @@ struct ConfinedPiece {
 
 // Returns the pieces by lane and anchor, each with an interval that contains its reachable anchors.
 // The result is empty if some piece is not confined to a lane.
+std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle, const RuleTable& rules);
+
+inline constexpr RuleSet kLabelRules = kBasicRules;
+
+// The same for lane labels. The result is also empty if the puzzle's rules exceed kLabelRules.
 std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle);
 
 }  // namespace neroli

@@ -165,8 +165,10 @@ void assign_fields(LaneLayout& layout, int word_bit_limit) {
 
 }  // namespace
 
-std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, int word_bit_limit) {
-  const std::vector<ConfinedPiece> pieces = list_confined_pieces(puzzle);
+std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, const RuleTable& rules,
+                                           int word_bit_limit) {
+  if (!rules.is_supported_by(kLaneGeneratorRules)) return std::nullopt;
+  const std::vector<ConfinedPiece> pieces = list_confined_pieces(puzzle, rules);
   if (pieces.empty()) return std::nullopt;
   LaneLayout layout;
   layout.column_count = puzzle.column_count;

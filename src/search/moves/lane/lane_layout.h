@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "puzzle/puzzle.h"
+#include "puzzle/rule_table.h"
 #include "search/moves/goal_tree.h"
 #include "search/moves/key_packing.h"
 
@@ -82,8 +82,13 @@ struct LaneLayout {
   [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;
 };
 
-// Returns nothing if some piece is not confined to a lane, or has over kMaxStateCount anchors.
-std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, int word_bit_limit);
+// A blocked step ends a piece's interval of anchors.
+inline constexpr RuleSet kLaneGeneratorRules = kBlockedStepsRule;
+
+// Returns nothing if `rules` exceed kLaneGeneratorRules, or if some piece is not confined to a lane
+// or has over kMaxStateCount anchors.
+std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, const RuleTable& rules,
+                                           int word_bit_limit);
 
 // The generator must not outlive `layout`.
 std::unique_ptr<MoveGenerator> create_generator(const LaneLayout& layout);

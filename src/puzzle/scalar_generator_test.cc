@@ -1,0 +1,36 @@
+#include "puzzle/scalar_generator.h"
+
+#include <gmock/gmock.h>
+
+#include "puzzle/resolver.h"
+
+namespace neroli {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+TEST(ScalarGeneratorTest, PathAvoidsABlockedStepInBothDirections) {
+  RuleTable rules(resolve_puzzle({.start = "A.\n.."}).puzzle);
+  EXPECT_EQ(ScalarGenerator(rules).find_path({0}, 0, 1), "R");
+  EXPECT_TRUE(rules.is_supported_by(kBasicRules));
+
+  rules.remove_step(0, 0, kRight);
+  EXPECT_EQ(ScalarGenerator(rules).find_path({0}, 0, 1), "DRU");
+  EXPECT_EQ(ScalarGenerator(rules).find_path({1}, 0, 0), "DLU");
+  EXPECT_FALSE(rules.is_supported_by(kStopsRule));
+  EXPECT_TRUE(rules.is_supported_by(kBlockedStepsRule));
+}
+
+TEST(ScalarGeneratorTest, MovePassesAnAnchorThatIsNotAStop) {
+  RuleTable rules(resolve_puzzle({.metric = Metric::kSlide, .start = "A...\n...."}).puzzle);
+  rules.remove_stop(0, 1);
+  ScalarGenerator generator(rules);
+  EXPECT_THAT(generator.list_successors({0}),
+              UnorderedElementsAre(Position{2}, Position{3}, Position{4}));
+  EXPECT_EQ(generator.find_path({0}, 0, 1), std::nullopt);
+  EXPECT_EQ(generator.find_path({0}, 0, 2), "RR");
+  EXPECT_FALSE(rules.is_supported_by(kBlockedStepsRule));
+}
+
+}  // namespace
+}  // namespace neroli
