@@ -19,16 +19,6 @@
 #define MAX_RESTART_COUNT 3 /* A power loss of all nodes counts once. */
 #endif
 
-/* Applies `statement` to one node that satisfies `condition`. */
-#define FOR_ANY_NODE(condition, statement)                         \
-  if                                                               \
-  :: d_step { condition(0) -> statement(0) }                       \
-  :: d_step { condition(1) -> statement(1) }                       \
-  :: d_step { condition(2) -> statement(2) }                       \
-  :: d_step { REPLICA_COUNT > 3 && condition(3) -> statement(3) }  \
-  :: d_step { REPLICA_COUNT > 4 && condition(4) -> statement(4) }  \
-  fi
-
 byte versions[5];
 byte ready_nodes = ALL_NODES;
 byte unmarked_nodes; /* They have lost data, and have not caught up since. */

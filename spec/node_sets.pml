@@ -16,3 +16,13 @@
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 #define MIN(first, second) ((first) < (second) -> (first) : (second))
 #define WHEN(condition, statements) if :: condition -> statements :: else fi
+
+/* Applies `statement` to one node that satisfies `condition`. */
+#define FOR_ANY_NODE(condition, statement)                         \
+  if                                                               \
+  :: d_step { condition(0) -> statement(0) }                       \
+  :: d_step { condition(1) -> statement(1) }                       \
+  :: d_step { condition(2) -> statement(2) }                       \
+  :: d_step { REPLICA_COUNT > 3 && condition(3) -> statement(3) }  \
+  :: d_step { REPLICA_COUNT > 4 && condition(4) -> statement(4) }  \
+  fi

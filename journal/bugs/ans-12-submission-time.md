@@ -32,3 +32,5 @@ The first fix left two cases, which the simulator then reproduced:
 **Fix.** The generation of a reused result has the second of its submission, so the repetition outranks the earlier record. `StableListingTest.SubmissionTimeOfAReusedResultSurvivesACrashOfAllNodes` tests it.
 
 **Still open.** The same for a job that is unfinished when the node returns (`SubmissionTimeOfAnUnfinishedJobSurvivesACrashOfAllNodes`, an expected failure), whose generation counts its drivers, and for a reused result if the clocks differ by more than the outage. Both need synced votes, which is a new store format. That was not attempted.
+
+Release 0.5.0 [closes both](submission-time-after-crash.md), and deletes this fix and the copying of votes.

@@ -21,3 +21,17 @@
 **Fix.** A job shows no solution record with another puzzle (`ResultReuseTest.ImportedJobShowsNoSolutionOfAnotherPuzzle`).
 
 **Still open.** The longer solution (`ResultReuseTest.SolutionOfAnImportedUnfinishedJobNeverChanges`, an expected failure). Only a search distinguishes it from the solution of a correct backup, so any rule shows both or neither. Showing neither would withhold the proven solutions of all restored running jobs, possibly for days.
+
+## Release 0.5.0: only its own proof
+
+**Fix.** An import marks each solution record that it adds, and each job that it adds as failed or cancelled. A marked solution is shown only on a marked job. Any other job has or had a search in this cluster, and shows only what that proves, also after it is cancelled. The hidden record stays in the store and in exports, and a searched one outranks it.
+
+**Rejected.** Hiding the solution of a job that had ended before the backup: no search would ever prove it again, so a restore would lose it, while the same backup's complete jobs show their equally unsearched solutions. Hiding every solution that lacks the searched bit: 0.4.0 wrote its own without it. Deciding by the job's current state: a cancellation would reveal the imported solution, and the driver's last write could then replace it.
+
+**Found on the way.** A node answers a committed complete record without a round. One that had missed the searched solution would have kept answering with the hidden one, so reads of solution records now always take a round. The job's own record needs that round anyway. A quarantined solution record would outrank a searched one, so an import skips it.
+
+**Deleted.** The refusal of a solution for an unfinished job, the check of all nodes for solutions, and the [three passes](import-drops-solution.md) of `neroli import`.
+
+**Remains.** A solution that 0.4.1 has already imported cannot be told from one that 0.4.0 has proven, and stays visible. If it is false and its job is still unfinished at the upgrade, the search replaces it.
+
+**Tests.** In `ResultReuseTest`: `SolutionOfAnImportedUnfinishedJobNeverChanges`, `JobOfThisClusterShowsNoImportedSolution`, `JobThatIsImportedAsEndedKeepsItsSolution`, `ExportHasTheImportedSolutionThatAJobDoesNotShow` and `SolutionThatAnEarlierReleaseHasStoredStaysProven`.

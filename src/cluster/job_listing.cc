@@ -289,7 +289,8 @@ void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
         continue;
       if (record->version.state < RecordState::kComplete)
         solution_ids.insert(compute_solution_record_id(record->id));
-      exported.records.push_back(format_exported_record(*clear_reusable_flag(record)));
+      exported.records.push_back(
+          format_exported_record(*reset_provenance(record, /*is_imported=*/false)));
     }
     callback(std::move(exported));
   };

@@ -55,20 +55,23 @@ void add_logged_progress(const GatherReplies& replies, JobReader::ProgressByJobI
 }  // namespace
 
 void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallback& callback) {
-  std::vector<JobId> record_ids = ids;
+  std::vector<Proposal> reads;
+  reads.reserve(ids.size());
+  for (const JobId& id : ids) reads.push_back({id, nullptr});
   for (const JobId& id : ids) {
     // A committed result must stay readable without a majority.
     if (context_.replica.get_stored_version(id).state >= RecordState::kComplete) continue;
-    record_ids.push_back(compute_solution_record_id(id));
+    reads.push_back(create_solution_read(id));
   }
-  replicator_.read_records(record_ids, [this, callback, job_count = ids.size()](
-                                           std::optional<std::vector<Record>> records) {
-    for (std::size_t index = 0; records && index < job_count; ++index) {
-      Record& record = (*records)[index];
-      if (record && record->summary.is_solution_record) record = nullptr;
-    }
-    records ? quarantine_copies(std::move(*records), callback) : callback(std::nullopt);
-  });
+  replicator_.commit_proposals(
+      std::move(reads), {},
+      [this, callback, job_count = ids.size()](std::optional<std::vector<Record>> records) {
+        for (std::size_t index = 0; records && index < job_count; ++index) {
+          Record& record = (*records)[index];
+          if (record && record->summary.is_solution_record) record = nullptr;
+        }
+        records ? quarantine_copies(std::move(*records), callback) : callback(std::nullopt);
+      });
 }
 
 void JobReader::quarantine_copies(std::vector<Record> records, const RecordsCallback& callback) {

@@ -55,8 +55,8 @@ std::vector<Record> plan_import(const std::vector<Record>& records,
   return new_records;
 }
 
-// Returns the results and solutions among `new_records` whose jobs are in `stored_records`, and
-// have failed or are cancelled. Throws InputError if such a job cannot take a solution.
+// Returns the jobs in `stored_records` that have failed or are cancelled, and get a result from
+// `new_records`. Throws InputError if a new solution record has another puzzle than its job.
 wire::ImportCheck create_import_check(const std::vector<Record>& new_records,
                                       const std::vector<Record>& stored_records) {
   std::map<JobId, Record> records_by_id = index_records(stored_records);
@@ -65,9 +65,11 @@ wire::ImportCheck create_import_check(const std::vector<Record>& new_records,
     if (record->version.state < RecordState::kComplete) continue;
     const Record& job = records_by_id[get_owning_job_id(*record)];
     if (!job || job->version.state >= RecordState::kComplete) continue;
-    if (record->summary.is_solution_record) check_imported_solution(*record, *job);
-    check.add_job_ids(encode_job_id(job->id));
-    check.add_record_ids(encode_job_id(record->id));
+    if (record->summary.is_solution_record) {
+      check_imported_solution(*record, *job);
+    } else {
+      check.add_job_ids(encode_job_id(job->id));
+    }
   }
   return check;
 }
@@ -215,23 +217,23 @@ class ReplicatedJobService final : public JobService {
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
-    std::vector<JobId> ids;
+    std::vector<Proposal> reads;
     std::size_t job_count = 0;
     for (const Record& record : records) {
-      ids.push_back(record->id);
+      reads.push_back({record->id, nullptr});
       if (record->summary.is_solution_record) {
-        ids.push_back(get_owning_job_id(*record));
+        reads.push_back({get_owning_job_id(*record), nullptr});
         continue;
       }
       ++job_count;
       if (record->version.state == RecordState::kComplete &&
           replica_.get_stored_version(record->id).state < RecordState::kComplete) {
-        ids.push_back(compute_solution_record_id(record->id));
+        reads.push_back(create_solution_read(record->id));
       }
     }
     const auto on_written =
         forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); });
-    check_and_import(records, ids, environment_.clock->get_time() + kImportCheckTimeout,
+    check_and_import(records, reads, environment_.clock->get_time() + kImportCheckTimeout,
                      on_written);
   }
 
@@ -302,9 +304,9 @@ class ReplicatedJobService final : public JobService {
                                                       std::move(message)}] { callback(error); });
   }
 
-  // A failed or cancelled job can have a searched result or solution that no majority holds yet.
+  // A failed or cancelled job can have a searched result that no majority holds yet.
   // That would replace the imported one, so every node must confirm that it has none.
-  void check_and_import(const std::vector<Record>& records, const std::vector<JobId>& read_ids,
+  void check_and_import(const std::vector<Record>& records, const std::vector<Proposal>& reads,
                         TimePoint deadline, const ServiceCallback<std::monostate>& callback) {
     const auto check_nodes = [=, this](const std::vector<Record>& stored_records) {
       wire::SchedulerRequest request;
@@ -326,7 +328,7 @@ class ReplicatedJobService final : public JobService {
         if (node_ids.empty()) return claim_and_import(records, stored_records, callback);
         if (environment_.clock->get_time() < deadline) {
           return timers_.run_after(kImportCheckRetryDelay, [=, this] {
-            check_and_import(records, read_ids, deadline, callback);
+            check_and_import(records, reads, deadline, callback);
           });
         }
         for (const NodeId node : node_ids)
@@ -348,7 +350,7 @@ class ReplicatedJobService final : public JobService {
                                  request.SerializeAsString(), kImportCheckTimeout},
                                 handle_replies);
     };
-    replicator_.read_records(read_ids, require_majority(callback, check_nodes));
+    replicator_.commit_proposals(reads, {}, require_majority(callback, check_nodes));
   }
 
   [[nodiscard]] std::optional<NodeId> find_dead_node() const {
@@ -377,7 +379,7 @@ class ReplicatedJobService final : public JobService {
     std::vector<Record> new_records;
     for (const Record& record : records) {
       if (!record->summary.is_solution_record && known_ids.insert(record->id).second)
-        new_records.push_back(clear_reusable_flag(record));
+        new_records.push_back(merge_imported_record(record, nullptr, nullptr));
     }
     const auto write_changes = [=, this](std::vector<Record> selected_records) {
       std::vector<Record> known_records = stored_records;

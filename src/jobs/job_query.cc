@@ -48,7 +48,7 @@ bool includes_record_state(const JobQuery& query, RecordState state) {
 // Applies all conditions but that on the name.
 bool includes_job(const JobQuery& query, const ListedJob& job) {
   return includes_record_state(query, job.state) && (query.tag.empty() || job.tag == query.tag) &&
-         !job.is_solution_record &&
+         !job.is_solution_record && job.state != RecordState::kAbsent &&
          (!query.snapshot || job.state >= RecordState::kComplete || is_in_snapshot(query, job));
 }
 

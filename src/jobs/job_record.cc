@@ -108,7 +108,8 @@ StoredRecord decode_metadata(const std::string& bytes) {
   google::protobuf::Arena arena;
   auto& fields = *google::protobuf::Arena::CreateMessage<stored::JobRecord>(&arena);
   if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
-  if (fields.state() < static_cast<std::uint32_t>(RecordState::kSubmitted) ||
+  // Only a claim record has the state kAbsent, and its generation is a term.
+  if ((fields.state() == 0 && fields.generation() == 0) ||
       fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {
     throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
   }
@@ -217,11 +218,16 @@ stored::JobRecord parse_fields(const StoredRecord& record) {
   return fields;
 }
 
-Record clear_reusable_flag(const Record& record) {
+Record reset_provenance(const Record& record, bool is_imported) {
   stored::JobRecord fields = parse_fields(*record);
-  if (!fields.is_reusable() && !has_searched_result(record->version)) return record;
-  fields.set_generation(fields.generation() & ~kSearchedGenerationBit);
+  if (fields.is_imported() == is_imported && !fields.is_reusable() &&
+      !has_searched_result(record->version)) {
+    return record;
+  }
+  if (has_searched_result(record->version))
+    fields.set_generation(fields.generation() & ~kSearchedGenerationBit);
   fields.clear_is_reusable();
+  fields.set_is_imported(is_imported);
   return encode_record(std::move(fields), record->version.state);
 }
 
@@ -303,8 +309,32 @@ Record create_cancellation(const StoredRecord& record, const SearchProgress& pro
   return encode_record(std::move(fields), RecordState::kCancelled);
 }
 
+Record create_claim_record(const JobId& id, std::uint32_t term, std::int64_t submitted_at_us) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(id));
+  fields.set_generation(term);
+  fields.set_submitted_at_us(submitted_at_us);
+  return encode_record(std::move(fields), RecordState::kAbsent);
+}
+
 JobId compute_solution_record_id(const JobId& job_id) {
   return compute_sha256("proven_solution:" + encode_job_id(job_id));
+}
+
+std::optional<std::vector<Move>> find_proven_solution(const StoredRecord& job,
+                                                      const Record& solution) {
+  if (job.version.state >= RecordState::kComplete ||
+      get_version(solution).state != RecordState::kComplete) {
+    return std::nullopt;
+  }
+  const stored::JobRecord job_fields = parse_fields(job);
+  const stored::JobRecord fields = parse_fields(*solution);
+  // An import can add a solution record before its job.
+  if ((fields.is_imported() && !job_fields.is_imported()) ||
+      !are_equal_puzzles(fields.canonical_puzzle(), job_fields.canonical_puzzle())) {
+    return std::nullopt;
+  }
+  return decode_result(fields.outcome().result()).solution;
 }
 
 Job convert_to_job(const StoredRecord& record) {
@@ -344,21 +374,16 @@ Job convert_to_job(const StoredRecord& record) {
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
   std::map<JobId, Record> solution_records;
   for (const Record& record : records) {
-    if (get_version(record).state == RecordState::kComplete && record->summary.is_solution_record) {
-      solution_records[record->id] = record;
-    }
+    if (record && record->summary.is_solution_record) solution_records[record->id] = record;
   }
   std::vector<Job> jobs;
   for (const Record& record : records) {
     if (!record || record->summary.is_solution_record) continue;
     Job& job = jobs.emplace_back(convert_to_job(*record));
-    if (solution_records.empty() || record->version.state >= RecordState::kComplete) continue;
+    if (solution_records.empty()) continue;
     const auto found = solution_records.find(compute_solution_record_id(record->id));
-    if (found == solution_records.end()) continue;
-    const stored::JobRecord fields = parse_fields(*found->second);
-    // An import can add a solution record before its job.
-    if (are_equal_puzzles(fields.canonical_puzzle(), job.canonical_puzzle))
-      job.proven_solution = decode_result(fields.outcome().result()).solution;
+    if (found != solution_records.end())
+      job.proven_solution = find_proven_solution(*record, found->second);
   }
   return jobs;
 }
@@ -376,6 +401,7 @@ Record parse_exported_record(std::string_view line) {
   try {
     Record record =
         decode_record(decode_hexadecimal(line.substr(line.rfind(':') + 1)).value_or(""));
+    if (is_claim_record(*record)) throw CorruptDataError("job record has unknown state=0");
     // The memory for an import is reserved by the size of its text.
     if (record->summary.omitted_bytes > 0) throw CorruptDataError("a move has no piece label");
     if (format_export_line(line.substr(0, kExportPrefix.size()), *record) == line) return record;

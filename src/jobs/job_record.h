@@ -53,8 +53,8 @@ Record decode_record(std::string bytes);
 // the result takes the bytes of `row`.
 Record extract_verified_record(StoredRecord& row);
 stored::JobRecord parse_fields(const StoredRecord& record);
-// Returns `record` without is_reusable and kSearchedGenerationBit.
-Record clear_reusable_flag(const Record& record);
+// Returns `record` with the given is_imported, and without is_reusable and kSearchedGenerationBit.
+Record reset_provenance(const Record& record, bool is_imported);
 
 // Returns `record`, or an equivalent one that has each piece label once if it exceeds
 // kMaxRecordBytes. Only release 0.4.0 and earlier wrote such records.
@@ -79,14 +79,26 @@ Record quarantine_copy(const StoredRecord& record);
 // Returns the cancelled record of the job. One with `progress` outranks one without.
 Record create_cancellation(const StoredRecord& record, const SearchProgress& progress);
 
+// A claim record holds the submission time that a ballot of `term` has proposed for a job that has
+// no record yet. It has the job's ID, so the job's first record replaces it. Precondition: term >
+// 0.
+Record create_claim_record(const JobId& id, std::uint32_t term, std::int64_t submitted_at_us);
+inline bool is_claim_record(const StoredRecord& record) {
+  return record.version.state == RecordState::kAbsent;
+}
+
 // A solution record holds the proven solution of one job. It is complete from its creation and has
 // an ID of its own, so no change of the job's record can replace it.
 JobId compute_solution_record_id(const JobId& job_id);
+// Returns the proven_solution that the solution record `solution`, or null, gives to `job`. An
+// imported one counts only for a job that had ended before its import: any other job has a search
+// in this cluster, which can prove another solution.
+std::optional<std::vector<Move>> find_proven_solution(const StoredRecord& job,
+                                                      const Record& solution);
 
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);
-// Skips null records. A solution record becomes the proven_solution of its job, unless
-// their puzzles differ.
+// Skips null records. Solution records go to their jobs through find_proven_solution.
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records);
 
 // The text form of a record in an export. parse_exported_record throws InputError.

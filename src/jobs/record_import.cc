@@ -8,17 +8,6 @@
 #include "jobs/outcome_codec.h"
 
 namespace neroli {
-namespace {
-
-// The job's search can report a solution or a result at any time.
-[[noreturn]] void throw_unfinished_job_error(const JobId& id) {
-  throw InputError(fmt::format(
-      "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
-      "import",
-      format_job_id(id)));
-}
-
-}  // namespace
 
 JobId get_owning_job_id(const StoredRecord& record) {
   return record.summary.is_solution_record ? decode_job_id(parse_fields(record).solved_job_id())
@@ -30,12 +19,18 @@ void check_imported_solution(const StoredRecord& solution, const StoredRecord& j
                          parse_fields(job).canonical_puzzle())) {
     throw InputError(fmt::format("job {} exists with another puzzle", format_job_id(job.id)));
   }
-  if (job.version.state == RecordState::kSubmitted) throw_unfinished_job_error(job.id);
 }
 
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution) {
-  if (!stored) return clear_reusable_flag(imported);
+  const RecordState state = imported->version.state;
+  const bool is_solution = imported->summary.is_solution_record;
+  // A quarantined solution record shows nothing, but would outrank a searched one.
+  if (is_solution && state != RecordState::kComplete) return nullptr;
+  if (!stored) {
+    return reset_provenance(
+        imported, is_solution || state == RecordState::kFailed || state == RecordState::kCancelled);
+  }
   if (stored->version == imported->version) return nullptr;
   stored::JobRecord fields = parse_fields(*imported);
   const stored::JobRecord stored_fields = parse_fields(*stored);
@@ -51,7 +46,6 @@ Record merge_imported_record(const Record& imported, const Record& stored,
           decode_options(fields) == decode_options(stored_fields) &&
           fields.solved_job_id() == stored_fields.solved_job_id(),
       "puzzle or options");
-  const RecordState state = imported->version.state;
   if (stored->version.state == RecordState::kComplete && state >= RecordState::kComplete) {
     require_agreement(state == RecordState::kComplete &&
                           have_equal_results(fields.outcome(), stored_fields.outcome()),
@@ -59,20 +53,25 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   }
   if (state <= stored->version.state) return nullptr;
   if (stored->version.state == RecordState::kSubmitted) {
-    if (state >= RecordState::kComplete) throw_unfinished_job_error(imported->id);
+    // The job's search can report a solution or a result at any time.
+    if (state >= RecordState::kComplete) {
+      throw InputError(fmt::format(
+          "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
+          "import",
+          format_job_id(imported->id)));
+    }
     if (stored->submitted_at_us != imported->submitted_at_us) return nullptr;
   }
-  if (state == RecordState::kComplete &&
-      get_version(stored_solution).state == RecordState::kComplete) {
-    require_agreement(decode_result(fields.outcome().result()).solution ==
-                          decode_result(parse_fields(*stored_solution).outcome().result()).solution,
+  if (const auto solution = find_proven_solution(*stored, stored_solution);
+      solution && state == RecordState::kComplete) {
+    require_agreement(decode_result(fields.outcome().result()).solution == solution,
                       "proven solution");
   }
   fields.set_submitted_at_us(stored_fields.submitted_at_us());
   fields.set_name(stored_fields.name());
   fields.set_tag(stored_fields.tag());
   fields.set_priority(stored_fields.priority());
-  return clear_reusable_flag(encode_record(std::move(fields), state));
+  return reset_provenance(encode_record(std::move(fields), state), stored_fields.is_imported());
 }
 
 }  // namespace neroli

@@ -15,8 +15,8 @@ Record merge_imported_record(const Record& imported, const Record& stored,
 // Returns the ID of the job that `record` describes, or whose solution it holds.
 JobId get_owning_job_id(const StoredRecord& record);
 
-// Throws InputError if this cluster's `job` is unfinished, or has another puzzle than the imported
-// solution record `solution`.
+// Throws InputError if this cluster's `job` has another puzzle than the imported solution record
+// `solution`.
 void check_imported_solution(const StoredRecord& solution, const StoredRecord& job);
 
 }  // namespace neroli

@@ -16,7 +16,7 @@ using JobId = std::array<std::uint8_t, 32>;
 
 // A record only moves up in this order. The values are part of the store format.
 enum class RecordState : std::uint8_t {
-  kAbsent = 0,
+  kAbsent = 0,  // Also the state of a claim record.
   kSubmitted = 1,
   kFailed = 2,
   kCancelled = 3,

@@ -203,7 +203,7 @@ bool may_be_copy(sqlite3* database, const std::filesystem::path& path) {
 sqlite::Database open_job_store_file(const std::filesystem::path& path,
                                      const std::function<void()>& before_migration) {
   const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});
-  const bool had_records = metadata.last_written_version.state != RecordState::kAbsent;
+  const bool had_records = metadata.last_written_version != RecordVersion{};
   verify_absent_database(path, had_records);
   const JobVersions overwritten_versions = list_overwritten_versions(path);
   sqlite::Database connection = sqlite::open_database(path);

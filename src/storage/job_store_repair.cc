@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "jobs/job_record.h"
 #include "storage/file_descriptor.h"
 #include "storage/job_store_file.h"
 #include "storage/job_table.h"
@@ -44,7 +45,7 @@ std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& u
   std::size_t job_count = 0;
   const auto copy_record = [&](const StoredRecord& record) {
     const RecordVersion version = table.read_version(record.id);
-    if (version.state == RecordState::kAbsent) ++job_count;
+    if (version.state == RecordState::kAbsent && !is_claim_record(record)) ++job_count;
     if (record.version > version) table.write_record(record);
   };
   // Each attempt opens these files anew, so it skips none of their read errors.

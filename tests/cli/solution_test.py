@@ -159,7 +159,7 @@ class SolutionTest(CommandTest):
         self.assertFalse(searched["from_stored_result"])
         self.assertEqual(searched["result"], reused["result"])
 
-    def test_import_adds_a_solution_only_with_its_unfinished_job(self):
+    def test_unfinished_job_does_not_show_an_imported_solution(self):
         puzzle, moves = create_scrambled_puzzle()
         path = self.write_file("scrambled.json", json.dumps(puzzle))
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 3))
@@ -169,20 +169,19 @@ class SolutionTest(CommandTest):
         # The solution record is in a later request than its job.
         backup["records"] = [job_line] * 5000 + [create_solution_record(job_line, moves)]
         self.write_file("backup", json.dumps(backup))
-        process = self.run_neroli("import", "backup", expected_status=1)
-        self.assertEqual(process.stderr.count(f"job {job_id} is unfinished"), 1)
+        self.run_neroli("import", "backup")
         self.assertNotIn("proven_solution", self.get_job(job_id))
         self.run_neroli("cancel", job_id)
 
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
         for _ in range(2):
             self.run_neroli("import", "backup")
-            self.assertEqual(self.get_job(job_id)["proven_solution"]["optimal_moves"], len(moves))
+            self.assertNotIn("proven_solution", self.get_job(job_id))
         [job] = self.run_json("submit", path, "--solution-only")
         self.assertNotIn("result", job)
         self.run_neroli("cancel", job_id, job["id"])
 
-    def test_newer_backup_cancels_an_unfinished_job_and_adds_its_solution(self):
+    def test_newer_backup_cancels_an_unfinished_job_and_stores_its_solution(self):
         puzzle, moves = create_scrambled_puzzle()
         path = self.write_file("scrambled.json", json.dumps(puzzle))
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 1))
@@ -198,7 +197,8 @@ class SolutionTest(CommandTest):
         self.assertNotIn("not imported", process.stderr)
         [job] = self.run_json("status", job_id, expected_status=1)
         self.assertEqual(job["state"], "cancelled")
-        self.assertEqual(job["proven_solution"]["optimal_moves"], len(moves))
+        self.assertNotIn("proven_solution", job)
+        self.assertEqual(len(json.loads(self.run_neroli("export").stdout)["records"]), 2)
 
     def test_stored_result_is_reused_only_with_every_requested_field(self):
         config = self.start_cluster("cluster", 1)

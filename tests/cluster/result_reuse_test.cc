@@ -1,7 +1,6 @@
 // Which results are committed, which are reused, and what an import may change.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "jobs/job_record.h"
@@ -253,53 +252,95 @@ stored::JobRecord create_false_solution(const Job& job) {
   return fields;
 }
 
-TEST(ResultReuseTest, ImportRefusesASolutionOfAnUnfinishedJobOrOfAnotherPuzzle) {
+TEST(ResultReuseTest, JobOfThisClusterShowsNoImportedSolution) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
   stored::JobRecord fields = create_false_solution(job);
-  const auto get_refusal = [&] {
-    const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
-    return get_error(result) ? std::get<ServiceError>(result).message : "";
-  };
-  EXPECT_THAT(get_refusal(), HasSubstr(job.id + " is unfinished"));
-  get_value(cluster.cancel_job(0, job.id));
   fields.set_canonical_puzzle("small");
-  EXPECT_THAT(get_refusal(), HasSubstr("another puzzle"));
+  EXPECT_THAT(
+      std::get<ServiceError>(import_fields(cluster, 1, fields, RecordState::kComplete)).message,
+      HasSubstr("another puzzle"));
+  get_value(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete));
   EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).proven_solution);
-  fields = create_false_solution(job);
-  EXPECT_EQ(get_refusal(), "");
-  EXPECT_TRUE(get_value(cluster.get_job(2, job.id)).proven_solution);
+  get_value(import_fields(cluster, 1, read_job_fields(cluster, job), RecordState::kFailed));
+  const Job failed = get_value(cluster.get_job(2, job.id));
+  EXPECT_EQ(failed.state, JobState::kFailed);
+  EXPECT_FALSE(failed.proven_solution);
 }
 
-// Imports a false solution of `puzzle`, and then its unfinished job with the puzzle "held".
-Job import_job_after_false_solution(TestCluster& cluster, const std::string& puzzle) {
+// Imports a false solution of `puzzle`, and then its job in `state` with the puzzle "held".
+Job import_job_after_false_solution(TestCluster& cluster, const std::string& puzzle,
+                                    RecordState state = RecordState::kSubmitted) {
   TestCluster source(1, 2);
   const Job job = source.submit_job(0, "held");
   stored::JobRecord fields = create_false_solution(job);
   fields.set_canonical_puzzle(puzzle);
   get_value(import_fields(cluster, 0, fields, RecordState::kComplete));
-  get_value(import_fields(cluster, 0, read_job_fields(source, job), RecordState::kSubmitted));
-  cluster.wait_for_search_count(1);
+  fields = read_job_fields(source, job);
+  fields.set_is_imported(true);  // An edited backup can have any field.
+  get_value(import_fields(cluster, 0, fields, state));
+  if (state == RecordState::kSubmitted) cluster.wait_for_search_count(1);
   return get_value(cluster.get_job(0, job.id));
 }
 
 TEST(ResultReuseTest, ImportedJobShowsNoSolutionOfAnotherPuzzle) {
   TestCluster cluster(1);
-  const Job job = import_job_after_false_solution(cluster, "small");
+  EXPECT_FALSE(
+      import_job_after_false_solution(cluster, "small", RecordState::kFailed).proven_solution);
+}
+
+TEST(ResultReuseTest, SolutionOfAnImportedUnfinishedJobNeverChanges) {
+  TestCluster cluster(3);
+  const Job job = import_job_after_false_solution(cluster, "held");
   EXPECT_FALSE(job.proven_solution);
-  publish_scripted_solution(cluster, job);
+  cluster.simulator.run_for(100ms);
+  EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).proven_solution);
+  // Node 2 misses the searched solution, and holds the imported one as committed.
+  cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+  cluster.get_host(0).report_solution(job.id, {{"A", "L"}});
+  cluster.simulator.run_for(100ms);
+  cluster.simulator.get_network().heal_links();
+  for (const NodeId node : {0, 2}) {
+    EXPECT_EQ(get_value(cluster.get_job(node, job.id)).proven_solution,
+              (std::vector<Move>{{"A", "L"}}));
+  }
+}
+
+TEST(ResultReuseTest, ExportHasTheImportedSolutionThatAJobDoesNotShow) {
+  TestCluster cluster(1);
+  const Job job = import_job_after_false_solution(cluster, "held");
+  EXPECT_FALSE(get_value(cluster.cancel_job(0, job.id)).proven_solution);
+  const RecordPage page =
+      get_value(cluster.call_service<RecordPage>(0, &JobService::export_records, "", SIZE_MAX));
+  EXPECT_THAT(page.records, testing::Contains(format_exported_record(*encode_record(
+                                create_false_solution(job), RecordState::kComplete))));
+}
+
+TEST(ResultReuseTest, JobThatIsImportedAsEndedKeepsItsSolution) {
+  TestCluster cluster(1);
+  const Job job = import_job_after_false_solution(cluster, "held", RecordState::kFailed);
+  ASSERT_TRUE(job.proven_solution);
+  get_value(import_fields(cluster, 0, read_job_fields(cluster, job), RecordState::kCancelled));
+  EXPECT_EQ(get_value(cluster.get_job(0, job.id)).proven_solution, job.proven_solution);
+}
+
+// Such a record is neither reusable nor marked as imported.
+TEST(ResultReuseTest, SolutionThatAnEarlierReleaseHasStoredStaysProven) {
+  TestCluster cluster(1);
+  const Job job = cluster.submit_job(0, "held");
+  const stored::JobRecord fields = create_false_solution(job);
+  get_value(cluster.call_service<std::monostate>(
+      0, &JobService::write_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+  get_value(import_fields(cluster, 0, fields, RecordState::kComplete));
   EXPECT_TRUE(get_value(cluster.get_job(0, job.id)).proven_solution);
 }
 
-// An expected failure: only a search distinguishes a longer solution from that of a correct backup.
-TEST(ResultReuseTest, SolutionOfAnImportedUnfinishedJobNeverChanges) {
+TEST(ResultReuseTest, ImportedQuarantineDoesNotReplaceASearchedSolution) {
   TestCluster cluster(1);
-  const Job job = import_job_after_false_solution(cluster, "held");
+  const Job job = cluster.submit_job(0, "held");
+  get_value(import_fields(cluster, 0, create_false_solution(job), RecordState::kQuarantined));
   publish_scripted_solution(cluster, job);
-  const bool has_changed =
-      job.proven_solution &&
-      job.proven_solution != get_value(cluster.get_job(0, job.id)).proven_solution;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
+  EXPECT_TRUE(get_value(cluster.get_job(0, job.id)).proven_solution);
 }
 
 TEST(ResultReuseTest, OnlyTheFirstOfConsecutiveImportsWaitsForAnUnreadyNode) {
@@ -308,9 +349,10 @@ TEST(ResultReuseTest, OnlyTheFirstOfConsecutiveImportsWaitsForAnUnreadyNode) {
   cluster.get_store(2).set_faulty(true);
   get_value(cluster.cancel_job(0, job.id));
   cluster.simulator.run_for(5s);
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
   const auto is_refused = [&] {
-    return get_error(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete))
-        .has_value();
+    return get_error(import_fields(cluster, 1, fields, RecordState::kComplete)).has_value();
   };
   ASSERT_TRUE(is_refused());
   for (int request_index = 0; request_index < 10; ++request_index) {
@@ -331,8 +373,8 @@ TEST(ResultReuseTest, SolutionThatIsImportedIntoACancelledJobNeverChanges) {
   cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
   cluster.get_host(0).report_solution(job.id, {{"A", "L"}});
   get_value(cluster.cancel_job(1, job.id));
-  EXPECT_TRUE(
-      get_error(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete)));
+  get_value(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete));
+  EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).proven_solution);
   cluster.simulator.get_network().heal_links();
   cluster.simulator.run_for(3s);
   EXPECT_EQ(get_value(cluster.get_job(2, job.id)).proven_solution, (std::vector<Move>{{"A", "L"}}));

@@ -1,9 +1,9 @@
 // What lists and exports show of jobs that change meanwhile.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "tests/cluster/test_cluster.h"
@@ -392,10 +392,60 @@ TEST(StableListingTest, SubmissionTimeOfAReusedResultSurvivesACrashOfAllNodes) {
   EXPECT_EQ(count_changed_times_after_crash("small"), 0);
 }
 
-// An expected failure: the votes are lost, and the digest decides between two submitted records.
 TEST(StableListingTest, SubmissionTimeOfAnUnfinishedJobSurvivesACrashOfAllNodes) {
-  const std::size_t changed_count = count_changed_times_after_crash("held");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(changed_count, 0), "changed_count");
+  EXPECT_EQ(count_changed_times_after_crash("held"), 0);
+}
+
+// In each round, a random minority is down, the other nodes take the same submission, and all nodes
+// crash within its first milliseconds. The records that reach only some nodes stay there.
+TEST(StableListingTest, SubmissionTimeSurvivesRepeatedCrashesOfAllNodesDuringItsClaims) {
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster(3, seed);
+    std::mt19937_64 random(seed);
+    std::vector<Job> jobs;
+    NodeId absent_id = 2;
+    for (int round = 0; round < 6; ++round) {
+      const NodeId first_id = (absent_id + 1) % 3;
+      const NodeId second_id = (absent_id + 2) % 3;
+      start_keyed_submission(cluster, first_id, jobs);
+      if (random() % 2 == 0) start_keyed_submission(cluster, second_id, jobs);
+      cluster.simulator.run_for((random() % 6000) * 1us);
+      cluster.simulator.get_network().partition_nodes({first_id});
+      cluster.simulator.run_for(10ms);
+      for (const NodeId node : {first_id, second_id}) cluster.simulator.crash_node(node);
+      if (round == 0) cluster.simulator.crash_node(absent_id);
+      cluster.simulator.get_network().heal_links();
+      absent_id = random() % 3;
+      for (const NodeId offset : {1, 2}) cluster.simulator.start_node((absent_id + offset) % 3);
+      cluster.wait_until_healthy();
+    }
+    start_keyed_submission(cluster, (absent_id + 1) % 3, jobs);
+    cluster.simulator.run_for(5s);
+    cluster.simulator.start_node(absent_id);
+    expect_one_submission_time(cluster, jobs);
+  }
+}
+
+TEST(StableListingTest, ClaimOfARefusedSubmissionIsNoJob) {
+  TestCluster cluster(3);
+  const JobSubmission submission{"name", "held", "key", {}};
+  const JobId id = compute_job_id(submission);
+  get_value(cluster.call_service<std::monostate>(
+      0, &JobService::write_records, std::vector{create_claim_record(id, 5, 1'000'000)}));
+  cluster.wipe_node(1);
+  cluster.wait_until_healthy();
+  EXPECT_TRUE(cluster.get_store(1).read_record(id));
+  EXPECT_EQ(get_error(cluster.get_job(1, format_job_id(id))), ServiceErrorCode::kNotFound);
+  EXPECT_THAT(read_list_page(cluster, 1, {}, "", 10).jobs, testing::IsEmpty());
+  EXPECT_THAT(
+      get_value(cluster.call_service<RecordPage>(1, &JobService::export_records, "", SIZE_MAX))
+          .records,
+      testing::IsEmpty());
+  EXPECT_EQ(cluster.get_service(1).get_metrics().record_count, 0);
+  const Job job = get_value(cluster.submit_jobs(1, {submission})).at(0);
+  EXPECT_EQ(job.submitted_at.time_since_epoch(), 1s);
+  EXPECT_EQ(cluster.get_service(1).get_metrics().record_count, 1);
 }
 
 TEST(StableListingTest, GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator) {

@@ -5,8 +5,6 @@
 #include <deque>
 #include <filesystem>
 #include <future>
-#include <mutex>
-#include <set>
 #include <thread>
 #include <utility>
 
@@ -75,16 +73,8 @@ class ImportTally {
  public:
   // Throws InputError if `line` does not match its checksum.
   void count_record(const Json& line) {
-    ++(is_solution_record(line) ? solution_count_ : job_count_);
+    if (!parse_line(line)->summary.is_solution_record) ++job_count_;
   }
-
-  static bool is_solution_record(const Json& line) {
-    return parse_line(line)->summary.is_solution_record;
-  }
-
-  static JobId parse_record_id(const Json& line) { return parse_line(line)->id; }
-
-  [[nodiscard]] bool has_solution_records() const { return solution_count_ > 0; }
 
   void report_refusal(const Json& line, const std::string& cause) {
     const Record record = parse_line(line);
@@ -108,7 +98,6 @@ class ImportTally {
   }
 
   std::atomic<std::size_t> job_count_ = 0;
-  std::atomic<std::size_t> solution_count_ = 0;
   std::atomic<std::size_t> refusal_count_ = 0;
 };
 
@@ -125,23 +114,20 @@ void import_large_record(const Options& options, const Json& line,
   }
 }
 
-void import_selected_records(const Options& options, BackupReader& backup,
-                             const char* progress_verb,
-                             const std::function<bool(const Json&)>& is_selected,
-                             const RefusalHandler& report_refusal) {
+void import_backup_records(const Options& options, BackupReader& backup,
+                           const RefusalHandler& report_refusal) {
   const auto is_large = [](const Json& line) {
     return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
   };
   std::atomic<bool> has_large_record = false;
-  process_record_batches(backup, kImportConnectionCount, progress_verb,
+  process_record_batches(backup, kImportConnectionCount, "imported",
                          [&](std::vector<Json> records) {
                            if (std::erase_if(records, is_large) > 0) has_large_record = true;
-                           std::erase_if(records, std::not_fn(is_selected));
                            connect_to_cluster(options).import_records(records, report_refusal);
                          });
   if (!has_large_record) return;
   backup.visit_records([&](std::string record) {
-    if (const Json line = std::move(record); is_large(line) && is_selected(line))
+    if (const Json line = std::move(record); is_large(line))
       import_large_record(options, line, report_refusal);
   });
 }
@@ -183,33 +169,7 @@ ExitStatus run_import(const Options& options) {
       "checked", [&](const std::vector<Json>& records) {
         for (const Json& line : records) tally.count_record(line);
       });
-  // A job that is unfinished in the cluster takes no solution record, so those precede the jobs.
-  std::mutex refused_ids_mutex;
-  std::set<JobId> refused_ids;
-  if (tally.has_solution_records()) {
-    import_selected_records(options, backup, "read", &ImportTally::is_solution_record,
-                            [&](const Json& line, const std::string&) {
-                              const std::scoped_lock lock(refused_ids_mutex);
-                              refused_ids.insert(ImportTally::parse_record_id(line));
-                            });
-  }
-  const RefusalHandler report_refusal = std::bind_front(&ImportTally::report_refusal, &tally);
-  import_selected_records(
-      options, backup, "imported",
-      [&](const Json& line) {
-        return !tally.has_solution_records() || !ImportTally::is_solution_record(line);
-      },
-      report_refusal);
-  // The backup's job records can have ended the jobs that refused their solution records.
-  if (!refused_ids.empty()) {
-    import_selected_records(
-        options, backup, "read",
-        [&](const Json& line) {
-          return refused_ids.contains(ImportTally::parse_record_id(line)) &&
-                 ImportTally::is_solution_record(line);
-        },
-        report_refusal);
-  }
+  import_backup_records(options, backup, std::bind_front(&ImportTally::report_refusal, &tally));
   return tally.print_summary();
 }
 

@@ -77,8 +77,6 @@ const RecordIndex::Entry* RecordIndex::find_entry(const JobId& id) const {
 }
 
 void RecordIndex::insert_record(const StoredRecord& record) {
-  if (!record.summary.is_solution_record && find_entry(record.id) == nullptr)
-    job_id_digest_ ^= compute_record_digest(encode_job_id(record.id));
   Bucket& bucket = buckets_[get_bucket(record.id)];
   byte_count_ -= bucket.count_allocated_bytes();
   Entry& entry = bucket.find_or_add_entry(record.id);
@@ -109,7 +107,11 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   entry.is_committed = false;
   entry.is_solution_record = summary.is_solution_record;
   const RecordVersion previous = std::exchange(entry.version, record.version);
-  if (previous.state == RecordState::kAbsent) ++record_count_;
+  if (previous.state == RecordState::kAbsent && !is_claim_record(record)) {
+    ++record_count_;
+    if (!summary.is_solution_record)
+      job_id_digest_ ^= compute_record_digest(encode_job_id(record.id));
+  }
   bucket_digests_[get_bucket(record.id)] ^= previous.digest ^ record.version.digest;
   root_digest_ ^= previous.digest ^ record.version.digest;
   if (previous.state == RecordState::kQuarantined) --quarantined_count_;

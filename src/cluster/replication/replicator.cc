@@ -186,7 +186,8 @@ void Replicator::finish_batch(const std::vector<Item>& items,
 
 void Replicator::finish_item(const Item& item, Record record) {
   Operation& operation = *item.operation;
-  operation.records[item.index] = std::move(record);
+  if (record && (item.proposal.includes_claim || !is_claim_record(*record)))
+    operation.records[item.index] = std::move(record);
   if (--operation.remaining_count > 0 || !operation.callback) return;
   std::exchange(operation.callback, nullptr)(std::move(operation.records));
 }

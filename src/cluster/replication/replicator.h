@@ -18,7 +18,13 @@ struct Proposal {
   JobId id{};
   Record record;
   bool needs_round = false;  // Also for a committed result, which a quarantine can have replaced.
+  bool includes_claim = false;  // Otherwise a claim record is passed as null.
 };
+
+// The committed solution record of an import is not final: a searched one replaces it.
+inline Proposal create_solution_read(const JobId& job_id) {
+  return {compute_solution_record_id(job_id), nullptr, /*needs_round=*/true};
+}
 
 struct ListedKeys {
   std::vector<ListKey> keys;

@@ -90,7 +90,7 @@ std::vector<Record> read_indexed_records(RecordStore& store,
   std::vector<Record> records;
   records.reserve(entries.size());
   for (const auto& [id, version] : entries) {
-    const bool is_stored = version.state != RecordState::kAbsent;
+    const bool is_stored = version != RecordVersion{};
     records.push_back(is_stored ? verify_row(store.read_record(id)) : nullptr);
     if (get_version(records.back()) < version) {
       throw CorruptDataError(

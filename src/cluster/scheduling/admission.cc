@@ -66,10 +66,7 @@ void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
     outcome.mutable_result()->clear_goal_positions();
     outcome.mutable_result()->clear_depth_histogram();
   }
-  // A crash of all nodes loses the votes of a claim. The copy of a repeated submission must then
-  // outrank an earlier one that only an absent node has stored.
-  const auto submission_seconds = static_cast<std::uint32_t>(fields.submitted_at_us() / 1'000'000);
-  fields.set_generation(kSearchedGenerationBit | submission_seconds);
+  fields.set_generation(kSearchedGenerationBit);
   fields.set_reused_job_id(source.solved_job_id().empty() ? source.id() : source.solved_job_id());
 }
 
@@ -108,7 +105,8 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
     ids.push_back(compute_job_id(submission));
     if (!submission.compact_puzzle.empty())
       std::exchange(submission.compact_puzzle, {}).swap(submission.canonical_puzzle);
-    const bool is_new = context_.replica.get_index().get_record_size(ids.back()) == 0;
+    const bool is_new =
+        context_.replica.get_stored_version(ids.back()).state == RecordState::kAbsent;
     puzzle_hashes.push_back(is_new ? list_puzzle_hashes(submission) : std::vector<std::uint64_t>{});
   }
   const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
@@ -291,7 +289,7 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
     if (!proposal.record) proposal.record = records_by_id[proposal.id];
     if (!created_ids.contains(proposal.id) &&
         context_.replica.get_stored_version(proposal.id).state < RecordState::kComplete) {
-      solution_reads.push_back({compute_solution_record_id(proposal.id), nullptr});
+      solution_reads.push_back(create_solution_read(proposal.id));
     }
   }
   batch.proposals.insert(batch.proposals.end(), solution_reads.begin(), solution_reads.end());

@@ -1,15 +1,18 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
-#include "cluster/replication/replicator.h"
-#include "cluster/scheduling/time_consensus.h"
+#include "cluster/scheduling/claim_promises.h"
 
 namespace neroli {
 
-// Selects one record for a job that is submitted to several nodes at once, before any of them
-// starts a search: a majority chooses its submission time.
+// Selects one record for a job that is submitted more than once, before any node stores the job or
+// starts its search. A majority chooses the job's submission time by single-decree Paxos, whose
+// accepted value is the job's claim record. spec/claims.pml is the model.
 class Claims {
  public:
   Claims(RecordContext context, Replicator& replicator)
@@ -18,30 +21,38 @@ class Claims {
   // Passes each of `records`, whose IDs are distinct, or the earlier record of its job in its
   // place. Passes std::nullopt if no majority answers. The callback may run inside the call.
   void claim_records(std::vector<Record> records, RecordsCallback callback);
-  void handle_readiness_change() { consensus_.recover_votes(); }
+  void handle_readiness_change() { promises_.handle_readiness_change(); }
 
  private:
   struct Operation {
     std::vector<Record> records;
     RecordsCallback callback;
-    // Of the records that are neither selected nor replaced.
-    TimeConsensus::TimesByJobId undecided_times{};
-    TimeConsensus::TimesByJobId foreign_times{};  // Chosen for other submissions.
+    // Of each job for which no read has found a record: the time of the last claim record that was
+    // read, or else that of its element of `records`. Unix time in microseconds.
+    std::map<JobId, std::int64_t> claimed_times{};
+    bool are_times_chosen = false;
     TimePoint start_time{};
     Duration backoff{};
 
-    // Skips null elements of `earlier_records`.
-    void replace_records(const std::vector<Record>& earlier_records);
+    [[nodiscard]] std::vector<JobId> list_claimed_ids() const;
+    // Returns true if the job of `record` is claimed with the time of another submission.
+    [[nodiscard]] bool has_foreign_time(const Record& record) const;
+    // Applies the job records and claim records of a read or a write. Skips null elements.
+    void apply_records(const std::vector<Record>& committed_records);
   };
+  using OperationPointer = std::shared_ptr<Operation>;
 
-  // Replaces the records of committed jobs, and then runs a ballot for the undecided ones.
-  void read_from_majority(const std::shared_ptr<Operation>& operation);
-  void run_ballot(const std::shared_ptr<Operation>& operation);
-  void retry_claim(const std::shared_ptr<Operation>& operation);
+  void run_ballot(const OperationPointer& operation);
+  void write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot);
+  // Reads the claimed jobs from a majority, and with `term` also writes their claim records. Then
+  // calls `continue_claim`, unless no claimed job remains or no majority has answered.
+  void commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
+                     const std::function<void()>& continue_claim);
+  void finish_or_retry(const OperationPointer& operation);
 
   RecordContext context_;
   Replicator& replicator_;
-  TimeConsensus consensus_{context_};
+  ClaimPromises promises_{context_, replicator_};
 };
 
 }  // namespace neroli

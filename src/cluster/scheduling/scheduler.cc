@@ -430,13 +430,11 @@ void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_
   if (!job.solution) return;
   record_probe("scheduler_solution_written");
   const auto record = std::make_shared<Record>();
-  const auto entry = uncommitted_ids_.insert(compute_solution_record_id(job.record->id));
   context_.environment.compute_executor->submit_short_work(
       [record, job_record = job.record, solution = *job.solution, validator = validator_] {
         *record = create_solution_record(*job_record, solution, validator);
       },
-      [this, record, entry, on_committed] {
-        uncommitted_ids_.erase(entry);
+      [this, record, on_committed] {
         if (*record) return commit_record(*record, {}, on_committed);
         if (on_committed) on_committed();
       });
@@ -536,11 +534,9 @@ void Scheduler::store_outcome(const Record& outcome) {
   const auto found = jobs_.find(outcome->id);
   if (found == jobs_.end()) return;
   DrivenJob& job = found->second;
-  if (!is_full_mesh(context_.environment)) {
-    // On a grid, the outcome of a small job shares one write with its submission.
-    commit_outcome(outcome, job.record);
-  } else if (job.committed_record) {
-    commit_outcome(outcome, job.committed_record);
+  // On a grid, the outcome of a small job shares one write with its submission.
+  if (job.is_committed || !is_full_mesh(context_.environment)) {
+    commit_outcome(outcome);
   } else {
     job.pending_outcome = outcome;
   }
@@ -557,24 +553,16 @@ void Scheduler::commit_submission(const Record& record) {
       return;
     }
     DrivenJob& job = found->second;
-    job.committed_record = committed->front();
-    if (job.pending_outcome) commit_outcome(job.pending_outcome, job.committed_record);
+    job.is_committed = true;
+    if (job.pending_outcome) commit_outcome(job.pending_outcome);
   });
 }
 
-void Scheduler::commit_outcome(const Record& outcome, const Record& committed_record) {
+void Scheduler::commit_outcome(const Record& outcome) {
   const bool is_in_pack = jobs_.at(outcome->id).rank.scheduling_class.is_in_pack;
   const Duration max_delay = has_backlog_ && is_in_pack ? kOutcomeBatchDelay : Duration::zero();
-  const auto commit = [&](const Record& record) {
-    record->version.state == RecordState::kFailed ? commit_failure(record, max_delay)
-                                                  : commit_record(record, max_delay);
-  };
-  if (outcome->submitted_at_us == committed_record->submitted_at_us) return commit(outcome);
-  // Another submission of the job was committed: keep its result, or else its submission time.
-  if (committed_record->version.state >= RecordState::kComplete) return;
-  stored::JobRecord fields = parse_fields(*outcome);
-  fields.set_submitted_at_us(committed_record->submitted_at_us);
-  commit(encode_record(std::move(fields), outcome->version.state));
+  outcome->version.state == RecordState::kFailed ? commit_failure(outcome, max_delay)
+                                                 : commit_record(outcome, max_delay);
 }
 
 // A failed record outranks that of any successor, whose search need not fail. It is therefore
@@ -606,19 +594,17 @@ void Scheduler::commit_record(const Record& record, Duration max_delay,
   });
 }
 
-// A node that has stored the end of a job starts no further write of its result or solution.
+// A node that has stored the end of a job starts no further write of its result.
 bool Scheduler::accepts_import(const wire::ImportCheck& check) const {
-  const Replica& replica = context_.replica;
-  const auto has_ended = [&](const std::string& id) {
-    return id.size() == sizeof(JobId) && !jobs_.contains(decode_job_id(id)) &&
-           replica.get_stored_version(decode_job_id(id)).state > RecordState::kSubmitted;
+  const auto has_ended_without_result = [this](const std::string& encoded_id) {
+    if (encoded_id.size() != sizeof(JobId)) return false;
+    const JobId id = decode_job_id(encoded_id);
+    const RecordState state = context_.replica.get_stored_version(id).state;
+    return !jobs_.contains(id) && !uncommitted_ids_.contains(id) &&
+           (state == RecordState::kFailed || state == RecordState::kCancelled);
   };
-  const auto has_no_result = [&](const std::string& id) {
-    return id.size() == sizeof(JobId) && !uncommitted_ids_.contains(decode_job_id(id)) &&
-           replica.get_stored_version(decode_job_id(id)).state < RecordState::kComplete;
-  };
-  return replica.is_ready() && std::ranges::all_of(check.job_ids(), has_ended) &&
-         std::ranges::all_of(check.record_ids(), has_no_result);
+  return context_.replica.is_ready() &&
+         std::ranges::all_of(check.job_ids(), has_ended_without_result);
 }
 
 void Scheduler::handle_request(NodeId origin, const std::string& payload,

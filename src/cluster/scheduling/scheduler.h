@@ -65,8 +65,8 @@ class Scheduler final : public SearchHost {
     std::optional<TimePoint> submission_time;
     std::optional<NodeId> lost_driver_id{};
     std::shared_ptr<const SearchOutcome> searched_outcome{};
-    Record committed_record{};  // What the commit of `record` has returned; null until then.
-    Record pending_outcome{};   // Waits for `committed_record`.
+    bool is_committed = false;  // Of `record`.
+    Record pending_outcome{};   // Waits for `is_committed`.
     std::optional<std::vector<Move>> solution{};
     std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
     bool has_released_slot = false;
@@ -103,7 +103,7 @@ class Scheduler final : public SearchHost {
   void store_outcome(const Record& outcome);
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);
-  void commit_outcome(const Record& outcome, const Record& committed_record);
+  void commit_outcome(const Record& outcome);
   void commit_failure(const Record& failure, Duration max_delay);
   void commit_record(const Record& record, Duration max_delay,
                      const std::function<void()>& on_committed = nullptr);

@@ -1,0 +1,127 @@
+#include "cluster/scheduling/claim_promises.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+constexpr Duration kPromiseTimeout = std::chrono::seconds(3);
+constexpr Duration kPromiseRemovalInterval = std::chrono::seconds(1);
+constexpr Duration kPromiseLifetime = std::chrono::minutes(1);
+// The term record is the claim record of this ID, which no job has.
+constexpr JobId kTermRecordId{};
+
+}  // namespace
+
+ClaimPromises::ClaimPromises(RecordContext context, Replicator& replicator)
+    : context_(context), replicator_(replicator) {
+  context.gatherer.set_handler(
+      GatherService::kClaims,
+      [this](NodeId /*origin*/, const std::string& payload, const auto& reply) {
+        reply(answer_request(parse_message<wire::PromiseRequest>(payload)).SerializeAsString());
+      });
+}
+
+// The catch-up has fetched every term that was committed before this process started.
+void ClaimPromises::handle_readiness_change() {
+  if (term_floor_ || !context_.replica.is_ready()) return;
+  term_floor_ = context_.replica.get_stored_version(kTermRecordId).generation;
+  refused_term_ = std::max(refused_term_, *term_floor_);
+}
+
+void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
+                                     const BallotCallback& callback) {
+  const auto start_ballot = [=, this] {
+    gather_promises({committed_term_, context_.environment.generate_random()},
+                    /*is_confirmation=*/false, ids, callback);
+  };
+  if (committed_term_ > refused_term_) return start_ballot();
+  const Record term_record = create_claim_record(kTermRecordId, refused_term_ + 1, 0);
+  replicator_.commit_proposals(
+      {{.id = kTermRecordId, .record = term_record, .includes_claim = true}}, {},
+      [=, this](const std::optional<std::vector<Record>>& records) {
+        if (!records) return callback(std::nullopt);
+        committed_term_ = std::max(committed_term_, records->front()->version.generation);
+        start_ballot();
+      });
+}
+
+void ClaimPromises::confirm_promises(Ballot ballot, const std::vector<JobId>& ids,
+                                     const BallotCallback& callback) {
+  gather_promises(ballot, /*is_confirmation=*/true, ids, callback);
+}
+
+void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
+                                    const std::vector<JobId>& ids, const BallotCallback& callback) {
+  wire::PromiseRequest request;
+  request.mutable_ballot()->set_term(ballot.term);
+  request.mutable_ballot()->set_random_id(ballot.random_id);
+  request.set_is_confirmation(is_confirmation);
+  for (const JobId& id : ids) request.add_ids(encode_job_id(id));
+
+  struct Tally {
+    std::size_t grant_count = 0;
+    bool is_refused = false;
+  };
+  const auto tally = std::make_shared<Tally>();
+  const auto count_reply = [this, ballot, tally](NodeId /*node*/, const GatherReply& reply) {
+    const auto message = parse_message<wire::PromiseReply>(reply.payload);
+    if (message.is_granted()) ++tally->grant_count;
+    if (!message.has_refused_term()) return;
+    tally->is_refused = true;
+    refused_term_ = std::max({refused_term_, ballot.term, message.refused_term()});
+  };
+  const auto is_granted = [tally, majority_size = get_majority_size(context_.environment)] {
+    return tally->grant_count >= majority_size;
+  };
+  context_.gatherer.gather_replies(
+      {GatherService::kClaims, list_all_nodes(context_.environment), request.SerializeAsString(),
+       kPromiseTimeout, [=](const GatherReplies&) { return tally->is_refused || is_granted(); },
+       count_reply},
+      [=](const GatherReplies&) { callback(is_granted() ? std::optional(ballot) : std::nullopt); });
+}
+
+wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& request) {
+  wire::PromiseReply reply;
+  if (!term_floor_ || !context_.replica.is_ready() || request.ids().empty()) return reply;
+  const Ballot ballot{static_cast<std::uint32_t>(request.ballot().term()),
+                      request.ballot().random_id()};
+  std::uint32_t promised_term = *term_floor_;
+  bool is_promised = true;
+  for (const std::string& id : request.ids()) {
+    const auto found = promises_.find(decode_job_id(id));
+    const Ballot promised = found == promises_.end() ? Ballot{} : found->second.ballot;
+    promised_term = std::max(promised_term, promised.term);
+    is_promised &= promised == ballot;
+  }
+  if (!is_promised && (request.is_confirmation() || ballot.term <= promised_term)) {
+    reply.set_refused_term(promised_term);
+    return reply;
+  }
+  reply.set_is_granted(true);
+  if (is_promised) return reply;
+  const Promise promise{ballot, context_.environment.clock->get_time()};
+  for (const std::string& id : request.ids()) promises_[decode_job_id(id)] = promise;
+  if (!std::exchange(is_removal_scheduled_, true))
+    context_.timers.run_after(kPromiseRemovalInterval, [this] { remove_old_promises(); });
+  return reply;
+}
+
+void ClaimPromises::remove_old_promises() {
+  const TimePoint now = context_.environment.clock->get_time();
+  std::erase_if(promises_, [&](const auto& entry) {
+    const auto& [id, promise] = entry;
+    // A job has a record only after its time is chosen.
+    if (context_.replica.get_stored_version(id).state != RecordState::kAbsent) return true;
+    if (now - promise.time < kPromiseLifetime) return false;
+    term_floor_ = std::max(term_floor_, std::optional(promise.ballot.term));
+    return true;
+  });
+  is_removal_scheduled_ = !promises_.empty();
+  if (is_removal_scheduled_)
+    context_.timers.run_after(kPromiseRemovalInterval, [this] { remove_old_promises(); });
+}
+
+}  // namespace neroli

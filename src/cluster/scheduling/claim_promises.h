@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/replication/replicator.h"
+
+namespace neroli {
+
+// The promises of the Paxos that Claims runs for each new job. They are only in memory. In their
+// place, the cluster's term record is committed with each term before any ballot has that term, and
+// a new process refuses every term up to that of the record. spec/claims.pml is the model.
+class ClaimPromises {
+ public:
+  struct Ballot {
+    std::uint32_t term = 0;  // At most one ballot of a job gets a majority in each term.
+    std::uint64_t random_id = 0;
+    bool operator==(const Ballot&) const = default;
+  };
+  // Receives std::nullopt if another ballot has interfered, or too few nodes have answered.
+  using BallotCallback = std::function<void(std::optional<Ballot>)>;
+
+  // Registers the handler of GatherService::kClaims.
+  ClaimPromises(RecordContext context, Replicator& replicator);
+
+  // Passes a new ballot that a majority has promised for all of `ids`.
+  void acquire_promises(const std::vector<JobId>& ids, const BallotCallback& callback);
+  // Passes `ballot` if a majority has neither lost nor replaced its promises for `ids`.
+  void confirm_promises(Ballot ballot, const std::vector<JobId>& ids,
+                        const BallotCallback& callback);
+  // This node answers requests from the first call at which its replica is ready.
+  void handle_readiness_change();
+
+ private:
+  struct Promise {
+    Ballot ballot;
+    TimePoint time;
+  };
+
+  void gather_promises(Ballot ballot, bool is_confirmation, const std::vector<JobId>& ids,
+                       const BallotCallback& callback);
+  wire::PromiseReply answer_request(const wire::PromiseRequest& request);
+  void remove_old_promises();
+
+  RecordContext context_;
+  Replicator& replicator_;
+  std::uint32_t committed_term_ = 0;  // Of this node's ballots.
+  std::uint32_t refused_term_ = 0;    // The next ballot needs a higher term.
+  // No promise that this node has lost or expired has a higher term.
+  std::optional<std::uint32_t> term_floor_;
+  std::map<JobId, Promise> promises_;
+  bool is_removal_scheduled_ = false;
+};
+
+}  // namespace neroli
