@@ -354,6 +354,7 @@ TEST(PlannedStopTest, JobThatStartsDuringAHandoverIsHandedOver) {
 }
 
 TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
+  std::size_t started_job_count = 0;
   for (Duration delay = 0ms; delay < 2s; delay += 250ms) {
     RunningJob job(create_long_job_scenario(3, 1), 5);
     Simulator& simulator = job.simulator;
@@ -363,7 +364,14 @@ TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
       simulator.run_for(500ms);
       job.submit_job(0, {.max_positions = 100'000});
       simulator.run_for(delay);
-      job.submit_job(0, {.max_positions = 200'000});
+      std::optional<std::string> last_id;
+      job.cluster.get_service(0).submit_jobs(
+          {{"", get_large_job_puzzle().canonical_puzzle, "", {.max_positions = 200'000}}}, SIZE_MAX,
+          [&](const auto& result) { last_id = std::get<std::vector<Job>>(result).at(0).id; });
+      // The node can finish its stop before it replies.
+      ASSERT_TRUE(simulator.run_until([&] { return last_id || !simulator.is_running(0); }, 60s));
+      if (!last_id) return;
+      job.select_job(*last_id);
       job.wait_for_job(1, [&](const Job& current) {
         if (!simulator.is_running(0)) return true;
         if (current.progress) depth = current.progress->depth_histogram.size();
@@ -372,7 +380,9 @@ TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
     });
     const std::uint64_t recovery_count = job.verify_result(1).recoveries;
     EXPECT_TRUE(depth == 0 || recovery_count == 0) << "delay=" << delay / 1ms << " ms";
+    if (depth > 0) ++started_job_count;
   }
+  EXPECT_GT(started_job_count, 0);
 }
 
 TEST(PlannedStopTest, RecoveriesAreCountedAcrossAStopOfAllNodes) {
