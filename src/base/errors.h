@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <stdexcept>
+#include <string>
 
 namespace neroli {
 
@@ -16,11 +18,25 @@ class CorruptDataError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A representation cannot hold a puzzle, or cannot within a node's memory. The message of the
-// latter names --memory; see depends_on_memory.
+// What a RepresentationError has exceeded. The values are those of wire::RepresentationFailure.
+enum class RepresentationLimit : std::uint8_t {
+  kPuzzle,       // No node can hold the puzzle in this representation.
+  kMemory,       // A node with more memory may.
+  kTableBudget,  // This node may, once other searches release their tables.
+  kTrace,        // The solution trace needs more retained depths.
+};
+
+// A representation cannot hold a puzzle.
 class RepresentationError : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit RepresentationError(const std::string& message,
+                               RepresentationLimit limit = RepresentationLimit::kPuzzle)
+      : std::runtime_error(message), limit_(limit) {}
+
+  [[nodiscard]] RepresentationLimit get_limit() const { return limit_; }
+
+ private:
+  RepresentationLimit limit_;
 };
 
 // Background work has ended early, because nobody needs its result any more.

@@ -11,7 +11,6 @@
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 #include "puzzle/canonical_form.h"
-#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -94,9 +93,9 @@ class NodeSearchService : public SearchService {
     if (planned_stop_ && !planned_stop_->admits_new_jobs() && request.earlier_driver_count == 0)
       return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
-      exclusions_.record_failure(
-          create_failure(wire::FAILURE_CAUSE_LINK, node_.get_resources().node_id, *lost_id,
-                         node_.has_just_disconnected(*lost_id) ? kRefusalReason : ""));
+      exclusions_.record_failure(create_link_failure(
+          node_.get_resources().node_id, *lost_id,
+          node_.has_just_disconnected(*lost_id) ? PeerFailure::kRefusal : PeerFailure::kSilence));
     }
     const auto erase_job = [this, job_id] {
       if (jobs_.at(job_id).get_driver()->has_used_share()) add_commit_deadline(job_id);

@@ -84,7 +84,7 @@ void PeerHealth::handle_disconnect(NodeId peer_id) {
   visit_watches([&](PeerWatch& watch) {
     if (!watch.start_times_.contains(peer_id)) return;
     is_awaited = true;
-    if (peer.is_disconnected) watch.report_failure(peer_id, kRefusalReason);
+    if (peer.is_disconnected) watch.report_failure(peer_id, PeerFailure::kRefusal);
   });
   if (is_awaited && !std::exchange(peer.is_disconnected, true)) send_ping(peer_id, peer_id);
 }
@@ -146,7 +146,7 @@ void PeerHealth::check_watch(PeerWatch& watch) {
     if (silence >= timeout + peak_round_trip_) {
       record_probe("health.silent_peer");
       suspect_peer(peer_id);
-      watch.report_failure(peer_id, kSilenceReason);
+      watch.report_failure(peer_id, PeerFailure::kSilence);
       return;
     }
     if (silence < ping_interval || tick_time_ - peer.ping_time < ping_interval) continue;
@@ -196,10 +196,10 @@ void PeerWatch::set_awaited(NodeId peer_id, bool is_awaited) {
   health_.schedule_tick();
 }
 
-void PeerWatch::report_failure(NodeId peer_id, const std::string& reason) {
+void PeerWatch::report_failure(NodeId peer_id, PeerFailure cause) {
   start_times_.erase(peer_id);
   const FailureHandler handle_failure = handle_failure_;
-  handle_failure(peer_id, reason);
+  handle_failure(peer_id, cause);
 }
 
 }  // namespace neroli

@@ -14,11 +14,7 @@ namespace neroli {
 
 class PeerWatch;
 
-// The reasons that a PeerWatch reports.
-inline constexpr const char* kSilenceReason = "no answer to a ping";
-inline constexpr const char* kRefusalReason = "the connection failed";
-// The reason that a node gives after check_starvation.
-inline constexpr const char* kStarvationReason = "the process gets almost no processor time";
+enum class PeerFailure : std::uint8_t { kSilence, kRefusal };
 
 // What a node knows about the liveness of its peers. Any received byte shows that its sender is
 // alive, and pings overtake search data, so a busy link never looks silent. Silence is counted in
@@ -90,7 +86,7 @@ class PeerHealth {
 class PeerWatch {
  public:
   // May destroy the watch.
-  using FailureHandler = std::function<void(NodeId peer_id, const std::string& reason)>;
+  using FailureHandler = std::function<void(NodeId peer_id, PeerFailure cause)>;
 
   // Runs `handle_failure` for an awaited peer that refuses a new connection, or that answers
   // neither directly nor through a third node for `timeout`. The timeout grows with the wait,
@@ -106,7 +102,7 @@ class PeerWatch {
  private:
   friend class PeerHealth;
 
-  void report_failure(NodeId peer_id, const std::string& reason);
+  void report_failure(NodeId peer_id, PeerFailure cause);
 
   PeerHealth& health_;
   std::uint64_t id_;

@@ -22,7 +22,7 @@ class PeerHealthTest : public ::testing::Test {
   PeerHealth& health = *simulator.get_environment(0).peer_health;
   bool has_failed = false;
   PeerWatch watch{health, 1s,
-                  [this](NodeId /*peer_id*/, const std::string& /*reason*/) { has_failed = true; }};
+                  [this](NodeId /*peer_id*/, PeerFailure /*cause*/) { has_failed = true; }};
 };
 
 TEST_F(PeerHealthTest, ReportsASilentPeerAtTheTimeout) {

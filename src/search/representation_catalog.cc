@@ -32,14 +32,6 @@ MemoryAccountant create_table_budget(const MemoryAccountant& accountant) {
   return MemoryAccountant(accountant.get_capacity_bytes() / 2);
 }
 
-bool depends_on_memory(std::string_view error, std::uint64_t capacity_bytes) {
-  if (error.starts_with(kWordGraphLimitError)) {
-    return get_matrix_plan_limits(capacity_bytes).node_count <
-           get_matrix_plan_limits(UINT64_MAX).node_count;
-  }
-  return error.find("--memory") != std::string_view::npos;
-}
-
 // The memory of one matrix plan, in the node's accountant and in the table budget.
 class RepresentationCatalog::PlanMemory {
  public:
@@ -58,7 +50,8 @@ class RepresentationCatalog::PlanMemory {
           budget_count * static_cast<double>(budget_.get_capacity_bytes())) {
         record_probe("search.table_budget_exhausted");
         was_refused_ = true;
-        throw RepresentationError(kTableBudgetError);
+        throw RepresentationError("other jobs are using the memory for the plans of bit matrices",
+                                  RepresentationLimit::kTableBudget);
       }
       accountant_.restore_headroom();
     };

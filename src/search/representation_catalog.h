@@ -38,16 +38,8 @@ struct RepresentationChoice {
 // of the default choice, but they can only search from the start.
 inline constexpr RepresentationChoice kWeightedPositions{RepresentationKind::kPositions, 1};
 
-// The message of a RepresentationError that lasts only while other searches hold their plans.
-inline constexpr const char* kTableBudgetError =
-    "other jobs are using the memory for the plans of bit matrices";
-
 // Returns the budget that all catalogs of `accountant` share for matrix plans and label tables.
 MemoryAccountant create_table_budget(const MemoryAccountant& accountant);
-
-// Returns true if a node with more than `capacity_bytes` might avoid the RepresentationError whose
-// message is `error`.
-bool depends_on_memory(std::string_view error, std::uint64_t capacity_bytes);
 
 // Chooses and creates the representations of one puzzle. A choice depends on the puzzle, the
 // arguments and the available memory, but not on the processor. Thread-safe.

@@ -15,6 +15,11 @@
 namespace neroli {
 namespace {
 
+auto throws_limit(RepresentationLimit limit) {
+  return ::testing::Throws<RepresentationError>(
+      ::testing::Property(&RepresentationError::get_limit, limit));
+}
+
 class RepresentationCatalogTest : public ::testing::Test {
  protected:
   RepresentationCatalog& add_catalog(const Puzzle& puzzle = read_workload("sliding-step-2g")) {
@@ -52,11 +57,11 @@ TEST_F(RepresentationCatalogTest, RefusesANewPlanWhilePinnedOnesFillTheBudget) {
       build_matrices(catalogs_.back());
     }
   };
-  EXPECT_THAT(fill_budget, ::testing::ThrowsMessage<RepresentationError>(kTableBudgetError));
+  EXPECT_THAT(fill_budget, throws_limit(RepresentationLimit::kTableBudget));
   ASSERT_GT(pins.size(), 1);
   catalogs_.back().set_has_share(true);
   build_matrices(catalogs_.back());
-  EXPECT_THAT(fill_budget, ::testing::ThrowsMessage<RepresentationError>(kTableBudgetError));
+  EXPECT_THAT(fill_budget, throws_limit(RepresentationLimit::kTableBudget));
   pins.erase(pins.begin(), pins.end() - 1);
   build_matrices(catalogs_.back());
   EXPECT_LE(budget_.get_reserved_bytes(), budget_.get_capacity_bytes());
@@ -66,9 +71,7 @@ TEST_F(RepresentationCatalogTest, RefusesMatricesWhoseBandsExceedTheMemory) {
   RepresentationCatalog& catalog = add_catalog(
       parse_puzzle(R"({"start": ["ABCDEFGH", "IJKLMNO."], "distinct": true, "metric": "step"})"));
   const RepresentationCatalog::Pin pin = catalog.pin_representations();
-  EXPECT_THAT([&] { build_matrices(catalog); },
-              ::testing::ThrowsMessage<RepresentationError>(
-                  ::testing::HasSubstr("bands at this --memory")));
+  EXPECT_THAT([&] { build_matrices(catalog); }, throws_limit(RepresentationLimit::kMemory));
 }
 
 TEST_F(RepresentationCatalogTest, RefusesABlockWhoseTablesExceedTheMemory) {
@@ -80,7 +83,7 @@ TEST_F(RepresentationCatalogTest, RefusesABlockWhoseTablesExceedTheMemory) {
       builder.build_tables(block);
   };
   build_all_tables(16 << 20);
-  EXPECT_THROW(build_all_tables(1 << 10), RepresentationError);
+  EXPECT_THAT([&] { build_all_tables(1 << 10); }, throws_limit(RepresentationLimit::kMemory));
 }
 
 TEST_F(RepresentationCatalogTest, ConvertsOnlyIfNoMemberOrPendingGoalSuffers) {

@@ -23,13 +23,10 @@ struct TraceLimits {
   std::stop_token stop_token = {};
 };
 
-inline constexpr const char* kTraceLimitError =
-    "the retained depths are too far apart for the trace";
-
 // An outward search has exceeded TraceLimits::max_successor_count.
 class TraceLimitError : public std::runtime_error {
  public:
-  TraceLimitError() : std::runtime_error(kTraceLimitError) {}
+  TraceLimitError() : std::runtime_error("the retained depths are too far apart for the trace") {}
 };
 
 // Finds the canonical solution from the retained depths, which can be several depths apart.

@@ -248,13 +248,13 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   if (summary.share_size() > 0) state.set_share_size(summary.share_size());
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
 
-  if (!summary.exceeds_position_limit() && summary.representation_error().empty())
+  if (!summary.exceeds_position_limit() && !summary.has_representation_error())
     *state.mutable_expected_digests() = verify_step_input(state, state.expected_digests(), summary);
 
   if (summary.exceeds_position_limit()) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
-  } else if (!summary.representation_error().empty()) {
-    state.set_representation_error(summary.representation_error());
+  } else if (summary.has_representation_error()) {
+    *state.mutable_representation_error() = summary.representation_error();
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
   } else if (state.action() == get_search_phase(state).get_seed_action()) {
     finish_seeding(state, summary);

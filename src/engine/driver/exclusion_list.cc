@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <compare>
 
-#include "engine/resources/read_error.h"
-#include "runtime/peer_health.h"
+#include "engine/resources/failure.h"
 
 namespace neroli {
 namespace {
@@ -32,17 +31,17 @@ ExclusionList::ExclusionList(NodeId driver_id, Duration min_exclusion,
       list_live_nodes_(std::move(list_live_nodes)) {}
 
 void ExclusionList::record_failure(const wire::Failure& failure) {
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK) {
+  if (is_link_failure(failure)) {
     for (const NodeId node_id :
          record_failed_links({{failure.reporter_id(), failure.suspect_id()}})) {
       // A crashed process is soon replaced, and until then no invitation waits for it.
       NodeHistory& history = histories_[node_id];
-      if (failure.detail() == kRefusalReason) {
+      if (failure.cause() == wire::FAILURE_CAUSE_REFUSAL) {
         history.excluded_until -= (history.excluded_until - history.suspicion_time) * 31 / 32;
       }
     }
   } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
-             failure.cause() != wire::FAILURE_CAUSE_MISMATCH && !is_read_error(failure.detail()) &&
+             failure.cause() != wire::FAILURE_CAUSE_MISMATCH && !is_read_error(failure) &&
              failure.suspect_id() != driver_id_) {
     // A node that has restarted or has found corrupt data once can still work.
     NodeHistory& history = add_suspicion(failure.suspect_id());

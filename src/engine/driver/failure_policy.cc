@@ -7,8 +7,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "engine/resources/read_error.h"
-#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -31,7 +29,7 @@ bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count) 
 
 bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count) {
   const auto get_rank = [](const wire::InviteReply& reply) {
-    return std::pair(reply.is_stopping() || !reply.storage_failure().empty(), reply.is_leaving());
+    return std::pair(reply.is_stopping() || reply.has_storage_failure(), reply.is_leaving());
   };
   // A worker cannot drive.
   return std::any_of(replies.begin(), replies.lower_bound(node_count), [&](const auto& entry) {
@@ -47,27 +45,25 @@ bool FailurePolicy::record_progress(std::uint64_t progress) {
 }
 
 FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std::uint64_t step) {
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK) record_probe("engine.disk_failure");
+  if (is_storage_failure(failure)) record_probe("engine.disk_failure");
   if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) {
     recent_.first_rejected_step = std::min(recent_.first_rejected_step, step);
     recent_.has_mismatch = true;
     record_probe("engine.rejected_step");
   }
   FailureResponse response;
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id &&
-      !is_read_error(failure.detail())) {
+  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
     response.requests_driver_change = std::exchange(has_read_corrupt_data_, true);
   }
-  if (failure.detail() == kLostTraceEntryReason) {
+  if (failure.cause() == wire::FAILURE_CAUSE_LOST_TRACE_ENTRY) {
     response.requests_driver_change =
         ++recent_.lost_trace_entry_count >= kLostTraceEntryCountForDriverChange;
   }
   response.requests_driver_change |=
-      failure.detail() == kStarvationReason && failure.suspect_id() == node_.node_id;
+      failure.cause() == wire::FAILURE_CAUSE_STARVATION && failure.suspect_id() == node_.node_id;
   std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
   // A refusal mostly shows a crash. Otherwise, the link check finds the driver cut off.
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.detail() != kRefusalReason &&
-      link_ends.erase(node_.node_id) > 0) {
+  if (failure.cause() == wire::FAILURE_CAUSE_LINK && link_ends.erase(node_.node_id) > 0) {
     recent_.lost_peer_ids.merge(link_ends);
     response.requests_driver_change = recent_.lost_peer_ids.size() >= kLostPeerCountForDriverChange;
   }
@@ -85,9 +81,9 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
   for (const auto& [node_id, reply] : replies) {
     if (node_id >= node.node_count) continue;  // A worker cannot drive.
     // The job would pass back and forth between the ready nodes.
-    if (reply.storage_failure().empty() && unready_ids.contains(node_id)) continue;
+    if (!reply.has_storage_failure() && unready_ids.contains(node_id)) continue;
     ++failed_count;
-    if (reply.storage_failure().empty())
+    if (!reply.has_storage_failure())
       return {.retry_delay = kDriverChangeDelay, .hands_over = true};
     is_repeated &= reply.storage_failure_count() > 1;
     if (is_read_error(reply.storage_failure())) unreadable_id = node_id;
@@ -97,7 +93,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
   const std::string cause = fmt::format(
       "{} of {} nodes cannot {} (node {}: {})", failed_count, node.node_count,
       unreadable_id ? "continue the search" : "store the positions that exceed their memory",
-      named_id, replies.at(named_id).storage_failure());
+      named_id, replies.at(named_id).storage_failure().detail());
   const char* const remedy =
       unreadable_id ? "repair or replace that disk" : "add disk space, memory or nodes";
   // Several disks fail one after another, and some may work again: they get one later retry. So
@@ -109,7 +105,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
   const std::size_t absent_count = std::ranges::count_if(absence_times, [&](const auto& entry) {
     const auto reply = replies.find(entry.first);
     return entry.second >= kAbsentNodeTimeout &&
-           (reply == replies.end() || reply->second.storage_failure().empty());
+           (reply == replies.end() || !reply->second.has_storage_failure());
   });
   if (2 * failed_count > node.node_count && failed_count + absent_count == node.node_count &&
       is_repeated && wait_time >= kAbsentNodeTimeout) {

@@ -16,8 +16,6 @@ namespace neroli {
 // A driver that has asked for a successor asks again after this time.
 inline constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
 
-inline constexpr const char* kLostTraceEntryReason = "a trace entry is lost";
-
 // How a job continues after a failed attempt.
 struct FailureResponse {
   Duration retry_delay{};

@@ -45,8 +45,7 @@ TEST_F(FailurePolicyTest, RequestsDriverChangeWhenLinksToThreePeersFail) {
 }
 
 TEST_F(FailurePolicyTest, RequestsDriverChangeIfATraceEntryKeepsGettingLost) {
-  const wire::Failure failure =
-      create_failure(wire::FAILURE_CAUSE_STOPPED, 0, 0, kLostTraceEntryReason);
+  const wire::Failure failure = create_failure(wire::FAILURE_CAUSE_LOST_TRACE_ENTRY, 0, 0, "");
   for (const std::uint64_t progress : {1, 2}) {
     policy.record_progress(progress);
     for (int count = 1; count < 5; ++count)
@@ -64,7 +63,8 @@ TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
 TEST_F(FailurePolicyTest, DriverWaitsIfTheOnlyNodeWithAWorkingDiskIsUnready) {
   node.node_count = 3;
   InviteReplies replies{{0, {}}, {1, {}}, {2, {}}};
-  for (const NodeId node_id : {0, 1}) replies[node_id].set_storage_failure("full");
+  for (const NodeId node_id : {0, 1})
+    replies[node_id].mutable_storage_failure()->set_detail("full");
   EXPECT_TRUE(respond_to_storage_failure(replies, node).hands_over);
   const FailureResponse response = respond_to_storage_failure(replies, node, {2});
   EXPECT_FALSE(response.hands_over);
@@ -75,7 +75,7 @@ TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
   node.node_count = 2;
   InviteReplies replies{{0, {}}, {1, {}}};
   const auto fail_disk = [&](NodeId node_id) {
-    replies[node_id].set_storage_failure("full");
+    replies[node_id].mutable_storage_failure()->set_detail("full");
     replies[node_id].set_storage_failure_count(replies[node_id].storage_failure_count() + 1);
     return respond_to_storage_failure(replies, node);
   };

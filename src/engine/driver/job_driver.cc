@@ -62,7 +62,9 @@ SearchProgress JobDriver::get_progress() const {
       std::max(search_time_.get_round_total(), get_reported_search_time(state_));
   progress.elapsed_seconds = std::chrono::duration<double>(round_time).count();
   progress.idle_seconds = std::chrono::duration<double>(search_time_.get_idle_time()).count();
-  progress.waiting_reason = is_waiting_for_tables_ ? kTableBudgetError : waiting_reason_;
+  progress.waiting_reason = is_waiting_for_tables_
+                                ? "other jobs are using the memory for the plans of bit matrices"
+                                : waiting_reason_;
   return progress;
 }
 
@@ -161,7 +163,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   const std::shared_ptr<JobDriver> self = shared_from_this();
   record_round(state, summary, elapsed);
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
-    handle_representation_error(state.representation_error());
+    handle_representation_error(decode_error(state.representation_error()));
     return true;
   }
   // The other members have added their entries of a step once the next one has ended.
@@ -190,14 +192,15 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   return false;
 }
 
-void JobDriver::handle_representation_error(const std::string& error) {
-  if (error == kTraceLimitError) {
-    spdlog::warn("job {}: {}; starting again, and retaining every depth", request_.job_id, error);
+void JobDriver::handle_representation_error(const RepresentationError& error) {
+  if (error.get_limit() == RepresentationLimit::kTrace) {
+    spdlog::warn("job {}: {}; starting again, and retaining every depth", request_.job_id,
+                 error.what());
     record_probe("engine.retain_every_depth");
     retains_every_depth_ = true;
     return restart_search();
   }
-  if (error == kTableBudgetError) {
+  if (error.get_limit() == RepresentationLimit::kTableBudget) {
     // With a share, the job competes by its priority, and leaves its slot to small jobs.
     is_waiting_for_tables_ = true;
     update_demand();
@@ -209,12 +212,11 @@ void JobDriver::handle_representation_error(const std::string& error) {
     return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {
-    is_unrepresentable_ =
-        depends_on_memory(error, environment_.memory_accountant.get_capacity_bytes());
-    fail_job(error + "; submit the puzzle with representation=auto");
+    is_unrepresentable_ = error.get_limit() == RepresentationLimit::kMemory;
+    fail_job(fmt::format("{}; submit the puzzle with representation=auto", error.what()));
     return;
   }
-  spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error);
+  spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error.what());
   record_probe("engine.fall_back_to_positions");
   representation_ = RepresentationKind::kPositions;
   is_waiting_for_storage_ = true;  // The nodes that could not hold the tables are invited again.

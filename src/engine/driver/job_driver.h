@@ -121,7 +121,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] std::vector<NodeId> list_reachable_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
-  void handle_representation_error(const std::string& error);
+  void handle_representation_error(const RepresentationError& error);
   void restart_search();
   void start_trace();
   void apply_response(const FailureResponse& response);

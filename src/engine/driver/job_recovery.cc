@@ -23,7 +23,8 @@ constexpr Duration kMaxFallbackDelay = std::chrono::seconds(60);
 
 void JobDriver::handle_failure(const wire::Failure& failure) {
   // An ended search needs no member: only its trace can still fail, or wait for a hung disk.
-  if (!is_search_ended(state_) || attempt_->is_replaying || failure.detail() == kHungDiskDetail)
+  if (!is_search_ended(state_) || attempt_->is_replaying ||
+      failure.cause() == wire::FAILURE_CAUSE_HUNG_DISK)
     recover_from_failure(failure);
 }
 
@@ -31,15 +32,13 @@ void JobDriver::recover_from_failure(const wire::Failure& failure) {
   if (attempt_->has_failed) return;
   spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
                state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT)
-    record_probe("engine.recover_from_corruption");
+  if (is_corruption(failure)) record_probe("engine.recover_from_corruption");
   exclusions_.record_failure(failure);
   const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
   apply_response(response);
 
   const TimePoint now = environment_.clock->get_time();
-  const bool is_burst = failure.cause() == wire::FAILURE_CAUSE_LINK &&
-                        state_.members_size() >= kMinBurstMemberCount &&
+  const bool is_burst = is_link_failure(failure) && state_.members_size() >= kMinBurstMemberCount &&
                         now < recovery_time_ + 2 * tuning_.silence_timeout;
   if (is_burst) wait_for_stable_nodes(list_usable_nodes().size(), now + kMaxBurstDuration);
 }
@@ -145,7 +144,7 @@ bool JobDriver::declines_to_drive(const RecoveryInput& input, std::size_t unreac
       has_successor(input.replies, environment_.node_id, environment_.get_node_count());
   is_every_node_leaving_ = own_reply.is_stopping() && !hands_over;
   attempt_->is_driver_irreplaceable = own_reply.is_leaving() && !hands_over;
-  if (!own_reply.storage_failure().empty()) {
+  if (own_reply.has_storage_failure()) {
     std::set<NodeId> unready_ids;
     for (const auto& [node_id, reply] : input.replies) {
       if (node_id != environment_.node_id && !host_.is_node_ready(node_id))
@@ -204,7 +203,7 @@ bool JobDriver::reject_small_members(const RecoveryInput& input) {
   // A large node that leaves for a fault gets the job if the other nodes fail too.
   if (has_large_node) return false;
   // A stopping node first sends its runs. The step after that replay fails on this node.
-  if (has_stopping_large_node && input.replies.at(environment_.node_id).storage_failure().empty())
+  if (has_stopping_large_node && !input.replies.at(environment_.node_id).has_storage_failure())
     return false;
   return wait_for_larger_node(input, has_stopping_large_node);
 }

@@ -9,7 +9,6 @@
 #include "base/probe.h"
 #include "engine/algorithm/path_reconstruction.h"
 #include "engine/algorithm/search_state.h"
-#include "engine/driver/failure_policy.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/search_history.h"
 
@@ -83,7 +82,7 @@ struct TraceQueryRunner::Work {
   std::optional<std::vector<KeyWord>> found_keys;
   std::vector<KeyWord> solution_keys;
   bool has_failed = false;
-  bool exceeds_limit = false;
+  std::optional<RepresentationError> limit_error;
 };
 
 TraceQueryRunner::TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
@@ -116,16 +115,16 @@ void TraceQueryRunner::advance_trace() {
         task_time->run_task(clock, [&] {
           try {
             work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
-          } catch (const TraceLimitError&) {
-            work->exceeds_limit = true;
+          } catch (const TraceLimitError& error) {
+            work->limit_error.emplace(error.what(), RepresentationLimit::kTrace);
           }
         });
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();
         if (!self || work_->stopper.get_token().stop_requested()) return;
-        if (work_->exceeds_limit) {
-          handle_representation_error_(kTraceLimitError);
+        if (work_->limit_error) {
+          handle_representation_error_(*work_->limit_error);
         } else if (work_->has_failed) {
           report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
                          "the trace layers admit no path");
@@ -148,8 +147,9 @@ void TraceQueryRunner::query_layer(int retry_count) {
   timer_ =
       environment.clock->start_timer(silence_timeout / 4, [this, &environment, silence_timeout] {
         watch_ = std::make_unique<PeerWatch>(
-            *environment.peer_health, silence_timeout,
-            std::bind_front(&TraceQueryRunner::report_failure, this, wire::FAILURE_CAUSE_LINK));
+            *environment.peer_health, silence_timeout, [this](NodeId peer_id, PeerFailure cause) {
+              handle_failure_(create_link_failure(context_->node.node_id, peer_id, cause));
+            });
         for (const NodeId node_id : silent_ids_ | std::views::take(kMaxWatchedCount))
           watch_->set_awaited(node_id, node_id != environment.node_id);
       });
@@ -189,12 +189,15 @@ void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_coun
   } else if (answer_.is_behind()) {
     timer_ =
         node_.get_environment().clock->start_timer(kBehindRetryDelay, [this] { query_layer(0); });
-  } else if (!answer_.representation_error().empty()) {
-    handle_representation_error_(answer_.representation_error());
-  } else if (silent_ids_.empty()) {
+  } else if (answer_.has_representation_error()) {
+    handle_representation_error_(decode_error(answer_.representation_error()));
+  } else if (silent_ids_.empty() && answer_.has_read_error()) {
     // A node counts its own read errors, so they must not cause a driver change.
     report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id,
-                   answer_.read_error().empty() ? kLostTraceEntryReason : answer_.read_error());
+                   answer_.read_error().detail());
+  } else if (silent_ids_.empty()) {
+    report_failure(wire::FAILURE_CAUSE_LOST_TRACE_ENTRY, context_->node.node_id,
+                   "a trace entry is lost");
   } else if (retry_count < kMaxRetryCount) {
     query_layer(retry_count + 1);
   } else {

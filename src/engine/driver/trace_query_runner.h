@@ -18,12 +18,11 @@ class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
  public:
   using Completion = std::function<void(std::vector<KeyWord> solution_keys)>;
   using FailureHandler = std::function<void(const wire::Failure&)>;
-  using ErrorHandler = std::function<void(const std::string&)>;
+  using ErrorHandler = std::function<void(const RepresentationError&)>;
 
   // Runs `handle_failure` instead of `completion` if a part of a trace layer is out of reach, and
-  // `handle_representation_error` if its lookup exceeds a limit of the representation, or with
-  // kTraceLimitError.
-  // Precondition: the first `holder_count` members of `state` hold all trace layers.
+  // `handle_representation_error` if its lookup exceeds a limit of the representation or of the
+  // trace. Precondition: the first `holder_count` members of `state` hold all trace layers.
   TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
                    const wire::SearchState& state, std::size_t holder_count, Completion completion,
                    FailureHandler handle_failure, ErrorHandler handle_representation_error);

@@ -32,8 +32,8 @@ AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
       counters_(std::move(counters)),
       handle_failure_(std::move(handle_failure)),
       watch_(*environment.peer_health, node.tuning.silence_timeout,
-             [this](NodeId peer, const std::string& reason) {
-               handle_failure_(suspect_peer(peer, reason));
+             [this](NodeId peer, PeerFailure cause) {
+               handle_failure_(create_link_failure(node_.node_id, peer, cause));
              }) {}
 
 void AttemptLinks::add_peer(const wire::MemberId& peer) {
@@ -252,8 +252,7 @@ void AttemptLinks::handle_disconnect(NodeId peer) {
 }
 
 void AttemptLinks::close_links(const wire::Failure& failure) {
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK)
-    environment_.peer_health->suspect_peer(failure.suspect_id());
+  if (is_link_failure(failure)) environment_.peer_health->suspect_peer(failure.suspect_id());
   delivery_timer_ = nullptr;
   acknowledgement_timer_ = nullptr;
   for (const auto& [peer, link] : std::exchange(links_, {})) {

@@ -288,7 +288,7 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
         const std::shared_ptr<Transfer> current = weak_transfer.lock();
         if (!self || !current) return;
         if (!*failure) return send_message(*current, std::move(*part));
-        if ((*failure)->cause() == wire::FAILURE_CAUSE_DISK) log_->record_read_error();
+        if (is_storage_failure(**failure)) log_->record_read_error();
         if (const EntryPointer& entry = current->entries[part->fragments().rbegin()->index()])
           log_->remove_damaged_entries(*entry);
         end_transfer(current->receiver);

@@ -117,9 +117,10 @@ void SegmentFile::remove_file() {
 std::string SegmentFile::read_block(const LogBlock& block) const {
   std::string bytes = read_position_file(*file_, block.offset, block.size, is_adopted_);
   if (compute_crc32c(bytes) != block.crc32c) {
+    const std::string detail = fmt::format("{} is corrupt at offset={}", name_, block.offset);
     // A power loss can damage the files of an earlier process on a healthy disk.
-    throw CorruptDataError(fmt::format("{}{} is corrupt at offset={}",
-                                       is_adopted_ ? "" : kReadErrorPrefix, name_, block.offset));
+    if (is_adopted_) throw CorruptDataError(detail);
+    throw DamagedFileError(detail);
   }
   return bytes;
 }

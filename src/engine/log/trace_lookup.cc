@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/resources/attempt_context.h"
-#include "engine/resources/read_error.h"
+#include "engine/resources/failure.h"
 
 namespace neroli {
 
@@ -25,13 +24,13 @@ EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& laye
         *reply.add_searched()->mutable_boundaries() =
             IntervalDeltaCoder().encode_next(decode_intervals(entry->header.covered()));
       } catch (const RepresentationError& error) {
-        reply.set_representation_error(error.what());
+        *reply.mutable_representation_error() = encode_error(error);
       }
     };
     const std::optional<wire::Failure> failure = capture_failure(search_entry);
     if (!failure) continue;
     unreadable_entries.push_back(entry);
-    if (is_read_error(failure->detail())) reply.set_read_error(failure->detail());
+    if (is_read_error(*failure)) *reply.mutable_read_error() = *failure;
   }
   return unreadable_entries;
 }

@@ -21,7 +21,7 @@ TEST(TraceLookupTest, LimitOfTheRepresentationIsReportedAndRemovesNoEntry) {
                               puzzle.space->get_start_key(), puzzle, reply)
                   .empty());
   EXPECT_FALSE(is_lookup_complete(reply));
-  EXPECT_NE(reply.representation_error(), "");
+  EXPECT_TRUE(reply.has_representation_error());
 }
 
 TEST(TraceLookupTest, LookupIsCompleteOnlyIfEveryPrefixWasSearched) {

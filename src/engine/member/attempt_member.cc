@@ -6,7 +6,6 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/member/member_join.h"
 #include "engine/protocol/message_codec.h"
-#include "engine/resources/read_error.h"
 #include "engine/round/single_task_rounds.h"
 
 namespace neroli {
@@ -73,7 +72,8 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (phase_ == Phase::kFailed) return;
   record_aborted_work(failure);
   // The cached runs can be the cause.
-  if (failure.cause() != wire::FAILURE_CAUSE_LINK && failure.cause() != wire::FAILURE_CAUSE_STOPPED)
+  if (is_storage_failure(failure) || is_corruption(failure) ||
+      failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
     job_->step_cache.discard_results();
   phase_ = Phase::kFailed;
   failure_ = failure;
@@ -89,7 +89,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
                                                    round_ ? std::move(round_->plan) : RoundPlan()));
   }
   round_ = nullptr;
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.reporter_id() == node_.node_id &&
+  if (is_link_failure(failure) && failure.reporter_id() == node_.node_id &&
       failure.suspect_id() == driver_id_ && driver_id_ != node_.node_id) {
     host_.replace_driver(job_->job_id, driver_id_, invite_.attempt_id(), /*is_planned=*/false);
   }
@@ -105,30 +105,30 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
         get_sum(table_->get_lookahead().get_counters(), kExpandedCounter);
   }
   if (failure.reporter_id() != node_.node_id) return;
-  if (!is_read_error(failure.detail())) {
+  if (!is_read_error(failure)) {
     if (failure.cause() == wire::FAILURE_CAUSE_DISK)
-      counters_.storage_failures.record_failure(failure.detail(), progress_);
+      counters_.storage_failures.record_failure(failure, progress_);
     return;
   }
   // remove_failed_input keeps the error of a transfer from recurring.
   if (replay_ && replay_->get_phase() <= ReplayTable::Phase::kCollect) {
     // It has counted only a failed read.
-    if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT) log_.record_read_error();
+    if (is_corruption(failure)) log_.record_read_error();
     return;
   }
   log_.remove_kept_snapshots();  // They can hold the unreadable spilled run.
   log_.remove_spilled_snapshots();
-  counters_.read_errors.record_recurring_error(
-      environment_.clock->get_time(), invite_.attempt_id(), failure.detail(),
-      node_.run_store->get_verified_read_count(), counters_.storage_failures);
+  counters_.read_errors.record_recurring_error(environment_.clock->get_time(), invite_.attempt_id(),
+                                               failure, node_.run_store->get_verified_read_count(),
+                                               counters_.storage_failures);
 }
 
 void AttemptMember::leave_starved_attempt() {
   const std::shared_ptr<RoundTable> table = get_table();
   if (phase_ == Phase::kFailed || !table || table->get_grid().get_width() == 1) return;
   counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;
-  fail_attempt(
-      create_failure(wire::FAILURE_CAUSE_STOPPED, node_.node_id, node_.node_id, kStarvationReason));
+  fail_attempt(create_failure(wire::FAILURE_CAUSE_STARVATION, node_.node_id, node_.node_id,
+                              "the process gets almost no processor time"));
 }
 
 bool AttemptMember::is_active() const {
@@ -278,11 +278,10 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   const std::shared_ptr<RoundTable> table = get_table();
   const std::uint32_t old_width = table->get_grid().get_width();
   if (auto failure = capture_failure(node_.node_id, [&] { table->end_round(summary); })) {
-    if (failure->cause() == wire::FAILURE_CAUSE_CORRUPT)
-      failure->set_cause(wire::FAILURE_CAUSE_MISMATCH);
+    if (is_corruption(*failure)) failure->set_cause(wire::FAILURE_CAUSE_MISMATCH);
     return fail_attempt(*failure);
   }
-  if (!summary.exceeds_position_limit() && summary.representation_error().empty()) {
+  if (!summary.exceeds_position_limit() && !summary.has_representation_error()) {
     round_->log->publish_entries(table->get_state());
   }
   if (round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));

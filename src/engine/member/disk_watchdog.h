@@ -6,8 +6,6 @@
 
 namespace neroli {
 
-inline constexpr const char* kHungDiskDetail = "the disk does not respond";
-
 // Detects a disk that hangs. Its node still answers pings, so no peer would. Either the file thread
 // completes nothing, or one operation blocks any thread: tasks spill and read on compute threads.
 class DiskWatchdog {

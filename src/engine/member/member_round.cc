@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "engine/member/attempt_member.h"
-#include "engine/resources/read_error.h"
 
 namespace neroli {
 
@@ -146,15 +145,15 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
 // The next attempt would otherwise fail in the same way.
 void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failure& failure) {
   const auto* transfer = std::get_if<TransferTask>(&task);
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) {
+  if (is_storage_failure(failure) && transfer != nullptr) {
     log_.record_read_error();
     log_.remove_all_entries();
   }
-  if (failure.cause() != wire::FAILURE_CAUSE_CORRUPT) return;
+  if (!is_corruption(failure)) return;
   const EntryPointer entry = transfer != nullptr ? transfer->transfers.back().entry : nullptr;
   if (entry) log_.remove_damaged_entries(*entry);
   if (!entry || !entry->content.file) log_.remove_kept_snapshots();
-  if (!entry && is_read_error(failure.detail())) log_.remove_spilled_snapshots();
+  if (!entry && is_read_error(failure)) log_.remove_spilled_snapshots();
 }
 
 void AttemptMember::send_routed_runs(TaskResult& result) {

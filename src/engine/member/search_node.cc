@@ -245,8 +245,7 @@ void SearchNode::check_disk() {
     if (!has_begun_to_hang && check_count < kMaxHungCheckCount &&
         member->get_thread_wait_time() < kMaxThreadWaitTime)
       continue;
-    member->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
-                                        resources_.node_id, kHungDiskDetail));
+    member->fail_attempt(create_hung_disk_failure(resources_.node_id));
   }
 }
 
@@ -368,18 +367,20 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
   const MemberJob& job = *get_job(call.job_id());
   StorageFailures& storage = job.counters->storage_failures;
-  if (call.invite().retries_storage()) storage.detail.clear();
+  if (call.invite().retries_storage()) storage.last.reset();
   const auto answer = std::make_shared<wire::InviteReply>();
   answer->set_is_disk_unreadable(
       job.counters->read_errors.is_disk_unreadable(environment_.clock->get_time()));
   const bool is_disk_excluded =
       answer->is_disk_unreadable() && call.invite().excludes_unreadable_disks();
   job.counters->is_disk_excluded = is_disk_excluded;
-  answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
+  if (storage.last) *answer->mutable_storage_failure() = *storage.last;
+  if (disk_watchdog_.is_hung())
+    *answer->mutable_storage_failure() = create_hung_disk_failure(resources_.node_id);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
-  answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() || is_disk_excluded ||
+  answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
                          environment_.clock->get_time() < job.counters->retired_until ||
                          (!call.invite().lists_entries() && is_reserved_()));
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
@@ -443,7 +444,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
        run_store = resources_.run_store, &clock = *environment_.clock,
        attempt_id = query.attempt_id()] {
         for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
-        if (!answer->read_error().empty()) {
+        if (answer->has_read_error()) {
           counters->read_errors.record_recurring_error(
               clock.get_time(), attempt_id, answer->read_error(),
               run_store->get_verified_read_count(), counters->storage_failures);

@@ -86,8 +86,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_thread_wait_microseconds(
       std::max(summary.thread_wait_microseconds(), later.thread_wait_microseconds()));
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
-  if (summary.representation_error().empty() && !later.representation_error().empty()) {
-    summary.set_representation_error(later.representation_error());
+  if (!summary.has_representation_error() && later.has_representation_error()) {
+    *summary.mutable_representation_error() = later.representation_error();
   }
   summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());

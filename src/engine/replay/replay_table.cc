@@ -253,8 +253,8 @@ void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_t
 }
 
 void ReplayTable::end_round(const wire::RoundSummary& summary) {
-  if (!summary.representation_error().empty()) {
-    state_.set_representation_error(summary.representation_error());
+  if (summary.has_representation_error()) {
+    *state_.mutable_representation_error() = summary.representation_error();
     state_.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
     phase_ = Phase::kFinished;
     return;

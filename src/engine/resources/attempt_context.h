@@ -4,11 +4,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <stop_token>
 #include <string>
 
-#include "engine/protocol/engine.pb.h"
+#include "engine/resources/failure.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/resources/puzzle_cache.h"
 #include "engine/resources/run_store.h"
@@ -66,13 +65,5 @@ struct AttemptContext {
   std::shared_ptr<AttemptByteCounter> run_bytes = std::make_shared<AttemptByteCounter>(0);
   mutable TaskStopper stopper{node.shutdown_token};
 };
-
-wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,
-                             const std::string& detail);
-
-// Runs `work`, and converts its errors of base/errors.h, except InputError, to this node's failure.
-std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work);
-// The same for a failure that no other node learns of, and that therefore names none.
-std::optional<wire::Failure> capture_failure(const std::function<void()>& work);
 
 }  // namespace neroli

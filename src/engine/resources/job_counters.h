@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <string>
 #include <utility>
 
 #include "engine/protocol/round_summary.h"
@@ -17,14 +16,14 @@ namespace neroli {
 
 // A node's failures to store the runs that exceed its memory, and its persistent read errors.
 struct StorageFailures {
-  void record_failure(const std::string& failure_detail, std::uint64_t progress) {
-    detail = failure_detail;
+  void record_failure(const wire::Failure& failure, std::uint64_t progress) {
+    last = failure;
     count = progress > max_progress ? 1 : count + 1;
     max_progress = std::max(progress, max_progress);
   }
 
-  std::string detail;       // Of the last one. The node takes no work until a driver clears it.
-  std::uint32_t count = 0;  // Those at no greater progress than max_progress.
+  std::optional<wire::Failure> last;  // The node takes no work until a driver clears it.
+  std::uint32_t count = 0;            // Those at no greater progress than max_progress.
   std::uint64_t max_progress = 0;
   std::optional<TimePoint> first_decline_time;  // When one first kept this node from driving.
 };
@@ -39,7 +38,7 @@ class ReadErrors {
   // For an error that recurs in each attempt while the disk is unreadable. Several such attempts
   // without progress in between become a failure in `storage`. It takes more of them while
   // `verified_read_count`, which is that of the node's RunStore, grows between the errors.
-  void record_recurring_error(TimePoint now, std::uint64_t attempt_id, const std::string& detail,
+  void record_recurring_error(TimePoint now, std::uint64_t attempt_id, const wire::Failure& error,
                               std::uint64_t verified_read_count, StorageFailures& storage) {
     record_error(now);
     if (std::exchange(last_attempt_id_, attempt_id) == attempt_id) return;
@@ -49,7 +48,7 @@ class ReadErrors {
     ++recurring_count_;
     const bool is_persistent =
         consecutive_count_ >= kPersistentErrorCount || recurring_count_ >= kMaxSporadicErrorCount;
-    if (is_persistent && storage.detail.empty()) storage.record_failure(detail, max_progress_);
+    if (is_persistent && !storage.last) storage.record_failure(error, max_progress_);
   }
   // `progress` is SearchState.progress after a round.
   void record_progress(std::uint64_t progress) {

@@ -1,13 +1,18 @@
 #include "engine/resources/read_error.h"
 
-#include "base/errors.h"
-
 namespace neroli {
 namespace {
 
 constexpr int kMaxReadAttemptCount = 3;
+constexpr const char* kReadErrorPrefix = "a position file is unreadable: ";
 
 }  // namespace
+
+FailedReadError::FailedReadError(const std::string& detail)
+    : StorageError(kReadErrorPrefix + detail) {}
+
+DamagedFileError::DamagedFileError(const std::string& detail)
+    : CorruptDataError(kReadErrorPrefix + detail) {}
 
 std::string read_position_file(const File& file, std::uint64_t offset, std::size_t size,
                                bool is_adopted) {
@@ -15,15 +20,12 @@ std::string read_position_file(const File& file, std::uint64_t offset, std::size
     try {
       return file.read_bytes(offset, size);
     } catch (const StorageError& error) {
-      if (attempt_count == kMaxReadAttemptCount)
-        throw StorageError(std::string(kReadErrorPrefix) + error.what());
+      if (attempt_count == kMaxReadAttemptCount) throw FailedReadError(error.what());
     } catch (const CorruptDataError& error) {
       if (is_adopted) throw;
-      throw CorruptDataError(std::string(kReadErrorPrefix) + error.what());
+      throw DamagedFileError(error.what());
     }
   }
 }
-
-bool is_read_error(std::string_view detail) { return detail.starts_with(kReadErrorPrefix); }
 
 }  // namespace neroli

@@ -91,8 +91,7 @@ struct StoredRun::SpillLocation {
       const std::string_view page = std::string_view(pages).substr(start - begin, kPageSize);
       if (compute_crc32c(page) != page_checksums[start / kPageSize]) {
         record_probe("engine.corrupt_spill_page");
-        throw CorruptDataError(
-            fmt::format("{}spill page at offset={} is corrupt", kReadErrorPrefix, offset + start));
+        throw DamagedFileError(fmt::format("spill page at offset={} is corrupt", offset + start));
       }
     }
     // A task can hold thousands of slices that are much smaller than a page.

@@ -356,7 +356,7 @@ TaskResult execute_task(const RoundInput& input, RoundTask& task) {
     if (input.context->node.memory_accountant.get_capacity_bytes() <
         input.context->invite.driver_capacity_bytes())
       throw StorageError(error.what());
-    result.summary.set_representation_error(error.what());
+    *result.summary.mutable_representation_error() = encode_error(error);
   } catch (const PositionLimitError&) {
     result.summary.set_exceeds_position_limit(true);
   }

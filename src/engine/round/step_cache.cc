@@ -41,7 +41,7 @@ StepResults StepCache::begin_step(const LogEntry& snapshot) {
 
 void StepCache::add_task(std::uint64_t attempt_id, const StepTask& task, const TaskResult& result) {
   if (attempt_id != header_.attempt_id() || result.summary.exceeds_position_limit() ||
-      !result.summary.representation_error().empty())
+      result.summary.has_representation_error())
     return;
   IntervalSet& intervals = results_.intervals;
   intervals.insert(intervals.end(), task.intervals.begin(), task.intervals.end());

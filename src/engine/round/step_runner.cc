@@ -59,7 +59,8 @@ class StepLoader {
           fmt::format("one task needs more than the {} MiB that --memory leaves for it",
                       node_.memory.max_run_bytes >> 20);
       // Single positions have far more prefixes than labels have buckets.
-      if (kind_ == RepresentationKind::kLabels) throw RepresentationError(message);
+      if (kind_ == RepresentationKind::kLabels)
+        throw RepresentationError(message, RepresentationLimit::kMemory);
       throw StorageError(message);
     }
     excess_memory_.set_byte_count(excess_bytes);

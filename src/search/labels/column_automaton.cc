@@ -280,7 +280,8 @@ Conflicts ColumnAutomaton::compute_conflicts(StateId state, std::size_t freed_ro
 void resize_table_memory(const MemoryAccountant& accountant, MemoryReservation& memory,
                          std::size_t byte_count) {
   enforce_limit("bytes of tables at this --memory", byte_count,
-                accountant.get_capacity_bytes() / kCapacityPerTableByte);
+                accountant.get_capacity_bytes() / kCapacityPerTableByte,
+                RepresentationLimit::kMemory);
   memory = accountant.charge_bytes(0);
   memory.set_byte_count(byte_count);
   accountant.restore_headroom();

@@ -146,7 +146,8 @@ class BucketProcessor {
     }
     const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
     enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
-                  accountant_.get_capacity_bytes() + scratch_byte_limit_);
+                  accountant_.get_capacity_bytes() + scratch_byte_limit_,
+                  RepresentationLimit::kMemory);
     if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
       excess_memory_.set_byte_count(scratch_bytes);
       accountant_.restore_headroom();

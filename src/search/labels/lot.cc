@@ -49,10 +49,13 @@ std::uint64_t count_placements(std::span<const Car> cars) {
   return counts.back();
 }
 
-void enforce_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit) {
+void enforce_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit,
+                   RepresentationLimit kind) {
   if (value <= limit) return;
-  throw RepresentationError(fmt::format(
-      "representation=labels allows {} {}, but the puzzle needs {}", limit, quantity, value));
+  throw RepresentationError(
+      fmt::format("representation=labels allows {} {}, but the puzzle needs {}", limit, quantity,
+                  value),
+      kind);
 }
 
 }  // namespace neroli::labels

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/errors.h"
 #include "puzzle/puzzle.h"
 
 namespace neroli::labels {
@@ -46,6 +47,7 @@ std::optional<Lot> describe_lot(const Puzzle& puzzle);
 std::uint64_t count_placements(std::span<const Car> cars);
 
 // Throws RepresentationError, which names `quantity`, if `value` exceeds `limit`.
-void enforce_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit);
+void enforce_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit,
+                   RepresentationLimit kind = RepresentationLimit::kPuzzle);
 
 }  // namespace neroli::labels

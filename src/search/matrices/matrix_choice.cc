@@ -124,10 +124,8 @@ std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
 }
 
 MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes) {
-  // A larger graph would take seconds on every node.
-  constexpr std::size_t kMaxNodeCount = 3'000'000;
   constexpr std::size_t kMaxMoveCount = 200'000;
-  return {.node_count = std::min(kMaxNodeCount, memory_bytes / 2 / kGraphBytesPerNode),
+  return {.node_count = std::min(kMaxWordGraphNodeCount, memory_bytes / 2 / kGraphBytesPerNode),
           .move_count = kMaxMoveCount,
           .band_count = memory_bytes / kBytesPerBand};
 }

@@ -60,8 +60,10 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
                           blocks.size());
     blocks_by_node[node - get_cut().first_node] = blocks.emplace_back(block);
     if (blocks_by_band.size() > limits.band_count)
-      throw RepresentationError(fmt::format(
-          "bit matrices cannot hold more than {} bands at this --memory", limits.band_count));
+      throw RepresentationError(
+          fmt::format("bit matrices cannot hold more than {} bands at this --memory",
+                      limits.band_count),
+          RepresentationLimit::kMemory);
   }
 }
 

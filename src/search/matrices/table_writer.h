@@ -48,8 +48,8 @@ class TableLimit {
  private:
   static void require_fit(std::size_t byte_count, std::size_t max_bytes) {
     if (byte_count > max_bytes)
-      throw RepresentationError(
-          "bit matrices cannot hold the tables of one block at this --memory");
+      throw RepresentationError("bit matrices cannot hold the tables of one block at this --memory",
+                                RepresentationLimit::kMemory);
   }
 
   std::size_t max_part_bytes_;

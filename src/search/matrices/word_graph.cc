@@ -61,7 +61,10 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
     }
     if (prefixes.size() > max_node_count) {
       throw RepresentationError(
-          fmt::format("{} of more than {} nodes", kWordGraphLimitError, max_node_count));
+          fmt::format("bit matrices cannot hold a word graph of more than {} nodes",
+                      max_node_count),
+          max_node_count < kMaxWordGraphNodeCount ? RepresentationLimit::kMemory
+                                                  : RepresentationLimit::kPuzzle);
     }
     if (report_progress && (index + 1) % kReportInterval == 0) report_progress(prefixes.size());
   }

@@ -14,8 +14,8 @@
 
 namespace neroli {
 
-// The start of the error of a graph that exceeds its max_node_count.
-inline constexpr std::string_view kWordGraphLimitError = "bit matrices cannot hold a word graph";
+// A larger graph would take seconds on every node. Any lower limit is due to the memory.
+inline constexpr std::size_t kMaxWordGraphNodeCount = 3'000'000;
 
 // The two parts of a word around a node.
 enum Side : std::uint8_t { kPrefixSide, kSuffixSide };
