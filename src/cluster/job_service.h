@@ -4,6 +4,7 @@
 #include <memory>
 #include "jobs/job_service.h"
 #include "jobs/record_validation.h"
+#include "jobs/search_service.h"
 #include "runtime/gather/gatherer.h"
 
 namespace neroli {

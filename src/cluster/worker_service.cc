@@ -29,10 +29,10 @@ class WorkerService final : public MemberService, private MemberHost {
   }
 
  private:
-  void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
-                      bool is_planned) override {
-    request_driver_handover(environment_, *gatherer_, membership_, job_id, driver_id, attempt_id,
-                            is_planned);
+  void replace_driver(const std::string& job_id, NodeId driver_id,
+                      std::uint64_t attempt_id) override {
+    request_driver_handover(environment_, *gatherer_, membership_, job_id,
+                            {.driver_id = driver_id, .attempt_id = attempt_id});
   }
 
   // A worker has no records, so it asks a node, and a later call returns the answer.

@@ -54,10 +54,7 @@ SearchProgress RunningJob::get_search_progress() const {
     progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
     progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
   }
-  if (handover_timer_) {
-    progress.waiting_reason =
-        "it needs more memory than its driver has, and waits for a larger node";
-  } else if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
+  if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
   }
   return progress;
@@ -91,9 +88,8 @@ SearchProgress RunningJob::get_progress() const {
   return progress;
 }
 
-void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
+void RunningJob::handle_search_end(JobEnd outcome) {
   SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
-  if (driver_->is_unrepresentable()) return pass_to_larger_node(std::get<std::string>(outcome));
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
   request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
   start_analysis();
@@ -128,33 +124,21 @@ void RunningJob::hand_over_blocked_analysis() {
 
 // After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
 void RunningJob::handle_analysis_failure(const std::string& error) {
-  analysis_->lacks_memory() ? pass_to_larger_node(error) : end_job(error);
+  if (!analysis_->lacks_memory()) return end_job(error);
+  end_job(MemoryShortage{environment_.memory_accountant.get_capacity_bytes() + 1, error,
+                         request_.searched_outcome});
 }
 
-void RunningJob::pass_to_larger_node(const std::string& error) {
-  constexpr Duration kRetryDelay = std::chrono::seconds(2);
-  host_.hand_over_to_largest_node(
-      request_.job_id, request_.searched_outcome,
-      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool has_larger_node) {
-        if (lifetime.expired()) return;
-        if (!has_larger_node) return end_job(error);
-        host_.release_slot(request_.job_id);
-        handover_timer_ = environment_.clock->start_timer(
-            kRetryDelay, [this, error] { pass_to_larger_node(error); });
-      });
-}
-
-void RunningJob::end_job(std::variant<SearchOutcome, std::string> outcome) {
+void RunningJob::end_job(JobEnd outcome) {
   SearchHost& host = host_;
   const std::string job_id = request_.job_id;
-  auto* const error = std::get_if<std::string>(&outcome);
-  const SearchProgress progress = error != nullptr ? get_progress() : SearchProgress{};
+  auto* const searched = std::get_if<SearchOutcome>(&outcome);
+  SearchProgress progress = searched == nullptr ? get_progress() : SearchProgress{};
   std::exchange(handle_end_, nullptr)();
-  if (error != nullptr) {
-    host.fail_search(job_id, std::move(*error), progress);
-  } else {
-    host.complete_search(job_id, std::get<SearchOutcome>(std::move(outcome)));
-  }
+  if (searched != nullptr) return host.complete_search(job_id, std::move(*searched));
+  if (auto* const shortage = std::get_if<MemoryShortage>(&outcome))
+    return host.report_oversized_job(job_id, std::move(*shortage), std::move(progress));
+  host.fail_search(job_id, std::get<std::string>(std::move(outcome)), progress);
 }
 
 }  // namespace neroli

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <variant>
 
 #include "design/analysis/analysis_task.h"
 #include "design/forecast/job_forecaster.h"
@@ -27,7 +26,7 @@ class RunningJob {
   }
   // Precondition: the analysis has started.
   void hand_over_analysis() {
-    host_.hand_over_analysis(request_.job_id, *request_.searched_outcome);
+    host_.hand_over_job(request_.job_id, {}, request_.searched_outcome.get());
   }
   // Call it once a second while the disk hangs: a spill can then block every compute thread.
   void hand_over_blocked_analysis();
@@ -35,12 +34,10 @@ class RunningJob {
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
   void enforce_time_limit();
-  void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
+  void handle_search_end(JobEnd outcome);
   void start_analysis();
   void handle_analysis_failure(const std::string& error);
-  // Fails the job with `error` if no node has more memory.
-  void pass_to_larger_node(const std::string& error);
-  void end_job(std::variant<SearchOutcome, std::string> outcome);
+  void end_job(JobEnd outcome);
 
   Environment& environment_;
   SearchHost& host_;
@@ -54,8 +51,6 @@ class RunningJob {
   int blocked_check_count_ = 0;         // Its calls since that time has changed.
   std::unique_ptr<Timer> start_timer_;  // While an analysis needs the node to itself.
   std::unique_ptr<Timer> time_limit_timer_;
-  std::unique_ptr<Timer> handover_timer_;
-  std::shared_ptr<int> lifetime_ = std::make_shared<int>();  // Callbacks hold it weakly.
 };
 
 }  // namespace neroli

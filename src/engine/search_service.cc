@@ -75,7 +75,7 @@ class NodeSearchService : public SearchService {
     node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
       wire::LeaveReply reply;
       reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id) ||
-                          host_.is_job_oversized(job_id));
+                          host_.get_driver_state(job_id) == DriverState::kOversized);
       reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });
@@ -196,7 +196,7 @@ class NodeSearchService : public SearchService {
   bool has_uncommitted_outcome() {
     const TimePoint now = node_.get_environment().clock->get_time();
     return std::ranges::any_of(commit_deadlines_, [&](const auto& entry) {
-      return now < entry.second && host_.has_uncommitted_outcome(entry.first);
+      return now < entry.second && host_.get_driver_state(entry.first) == DriverState::kCommitting;
     });
   }
 

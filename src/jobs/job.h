@@ -7,7 +7,7 @@
 
 #include <array>
 #include <string_view>
-#include "jobs/search_service.h"
+#include "jobs/search_outcome.h"
 #include "runtime/environment.h"
 
 namespace neroli {

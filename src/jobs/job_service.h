@@ -14,7 +14,7 @@
 #include "jobs/job_query.h"
 #include "jobs/job_record.h"
 #include "jobs/record_store.h"
-#include "jobs/search_service.h"
+#include "jobs/search_outcome.h"
 #include "runtime/roster.h"
 
 namespace neroli {

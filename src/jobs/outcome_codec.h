@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "jobs/job_record.pb.h"
-#include "jobs/search_service.h"
+#include "jobs/search_outcome.h"
 
 // Conversions between what a search reports and the messages of a job record. They validate
 // nothing.

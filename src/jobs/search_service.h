@@ -8,12 +8,11 @@
 
 #include <memory>
 #include "jobs/job_options.h"
-#include "puzzle/result.h"
+#include "jobs/recovery_policy.h"
+#include "jobs/search_outcome.h"
 #include "runtime/environment.h"
 
 namespace neroli {
-
-struct SearchOutcome;
 
 struct SearchRequest {
   std::string job_id;            // Lowercase hexadecimal.
@@ -21,70 +20,11 @@ struct SearchRequest {
   JobOptions options{};
   // If not 0, the search looks for log entries.
   std::uint32_t earlier_driver_count = 0;
-  // Those of them that have not searched the job. Each other one has handed over, or counts as a
-  // recovery.
-  std::uint32_t idle_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
   // Not null if the previous driver has finished the search, so that only the analysis remains.
   std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
   int priority = 0;  // A JobPriority.
-};
-
-// How one depth spent its time. Durations are means over the nodes that took part.
-struct DepthTiming {
-  std::uint64_t depth = 0;
-  std::uint32_t node_count = 0;
-  double elapsed_seconds = 0;
-  double search_seconds = 0;
-  double checkpoint_seconds = 0;
-  double exchange_seconds = 0;  // From the slowest node's last expansion to the end of the depth.
-  double waiting_seconds = 0;   // For the slowest node.
-  NodeId slowest_node_id = 0;
-  std::uint64_t bytes_sent = 0;
-  double lookahead_seconds = 0;  // Search for this depth that overlapped the previous one.
-};
-
-struct SearchStatistics {
-  RepresentationKind representation = RepresentationKind::kPositions;  // Of the last depth.
-  std::uint64_t positions_expanded = 0;
-  std::uint64_t records_expanded = 0;
-  std::uint64_t successors_generated = 0;
-  std::uint64_t successors_sent = 0;
-  std::uint64_t messages_sent = 0;
-  std::uint64_t bytes_sent = 0;
-  std::uint64_t checkpoint_bytes_sent = 0;  // Part of bytes_sent.
-  std::uint64_t spilled_bytes = 0;
-  std::uint64_t recoveries = 0;
-  std::uint64_t peak_node_memory_bytes = 0;
-  double load_imbalance = 1;          // Busiest node's positions over the mean, weighted by work.
-  std::vector<DepthTiming> timeline;  // Only depths that ran on several nodes; at most 1,000.
-};
-
-struct SearchOutcome {
-  PuzzleResult result;
-  std::optional<HardestStart> hardest_start;  // If requested and the puzzle is solvable.
-  SearchStatistics statistics;
-  std::optional<PuzzleAnalysis> analysis = std::nullopt;  // If requested.
-};
-
-struct SearchProgress {
-  std::vector<std::uint64_t> depth_histogram;  // Unfinished.
-  std::uint64_t positions_so_far = 0;
-  std::uint32_t node_count = 0;
-  std::string waiting_reason;  // Not empty while the search cannot proceed: the job is `queued`.
-  // Unfinished. Not empty once the search for the hardest start has begun.
-  std::vector<std::uint64_t> distance_histogram = {};
-  double elapsed_seconds = 0;  // Excludes the time for which the job has waited.
-  std::optional<double> estimated_positions = std::nullopt;
-  std::optional<double> estimated_remaining_seconds = std::nullopt;
-  double idle_seconds = 0;  // For which none of its tasks has run on this node.
-
-  [[nodiscard]] bool is_behind(const SearchProgress& other) const {
-    return positions_so_far != other.positions_so_far
-               ? positions_so_far < other.positions_so_far
-               : distance_histogram.size() < other.distance_histogram.size();
-  }
 };
 
 // What a job that has outgrown one core asks for.
@@ -101,16 +41,31 @@ struct MachineShare {
 };
 using ShareHandler = std::function<void(MachineShare)>;
 
+// Why a job cannot continue on its driver.
+struct MemoryShortage {
+  std::uint64_t min_capacity_bytes = 0;                             // A lower bound.
+  std::string error;                                                // If no node has that much.
+  std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;  // If only the analysis remains.
+};
+
+// The state of a job on the node that its record names.
+enum class DriverState : std::uint8_t {
+  kQueued,
+  kHandedOver,  // Queued, but the previous driver waits to send its search.
+  kRunning,     // The SearchService has it.
+  kOversized,   // It waits for a larger node.
+  kCommitting,  // Until its outcome is committed or discarded.
+};
+
 // What the members of searches need from their node or worker. No method may call back into the
 // service before it returns.
 class MemberHost {
  public:
   virtual ~MemberHost() = default;
   // Asks for another driver than `driver_id`: it is silent toward a member of `attempt_id` on this
-  // node, or it is this node and keeps losing its members. With `is_planned`, it is this node,
-  // which works and has log entries for its successor. The request may have no effect.
-  virtual void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
-                              bool is_planned) = 0;
+  // node, or it is this node and keeps losing its members. The request may have no effect.
+  virtual void replace_driver(const std::string& job_id, NodeId driver_id,
+                              std::uint64_t attempt_id) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
 };
@@ -122,11 +77,10 @@ class SearchHost : public MemberHost {
   virtual std::vector<NodeId> list_live_nodes() = 0;
   // Returns true if `node_id` is believed to be a node that replace_driver can choose.
   virtual bool is_node_ready(NodeId node_id) = 0;
-  // Returns true if this node drives the job, and has stopped its search to wait for a larger node.
-  virtual bool is_job_oversized(const std::string& job_id) = 0;
-  // For a job whose search has ended on this node. Returns true until the outcome is committed or
-  // discarded.
-  virtual bool has_uncommitted_outcome(const std::string& job_id) = 0;
+  // Returns the capacity and the readiness of every node. A ready node counts as reachable.
+  virtual std::vector<NodeCondition> list_node_conditions() = 0;
+  // Returns std::nullopt unless the job's record names this process, or it is committing one.
+  virtual std::optional<DriverState> get_driver_state(const std::string& job_id) = 0;
   // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
   // the end of the search.
   virtual void request_share(const std::string& job_id, ShareDemand demand,
@@ -134,20 +88,20 @@ class SearchHost : public MemberHost {
   virtual void release_share(const std::string& job_id) = 0;
   // Lets another search start, because the rest of this one is a large analysis.
   virtual void release_slot(const std::string& job_id) = 0;
-  // Asks another node to drive the job, and to analyze `outcome`. The request may have no effect.
-  virtual void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) = 0;
-  // The same for the ready node with the most memory, which searches if `outcome` is null.
-  // `completion` later receives false if no node has more than this one, not even one that is down.
-  // If every larger node is down, the host then stops the search and keeps the job waiting.
-  virtual void hand_over_to_largest_node(const std::string& job_id,
-                                         std::shared_ptr<const SearchOutcome> outcome,
-                                         std::function<void(bool has_larger_node)> completion) = 0;
+  // Asks one of `successor_ids`, or any ready node if that is empty, to drive the job in place of
+  // this node. It analyzes `outcome`, or resumes the search if that is null. The request may have
+  // no effect.
+  virtual void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
+                             const SearchOutcome* outcome) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
-  // Exactly one of these two ends each search that is not stopped.
+  // Exactly one of these three ends each search that is not stopped.
   virtual void complete_search(const std::string& job_id, SearchOutcome outcome) = 0;
   virtual void fail_search(const std::string& job_id, std::string error,
                            const SearchProgress& progress) = 0;
+  // Passes the job to a larger node, waits for one, or fails it.
+  virtual void report_oversized_job(const std::string& job_id, MemoryShortage shortage,
+                                    SearchProgress progress) = 0;
 };
 
 // Takes part in the attempts of other machines' drivers.

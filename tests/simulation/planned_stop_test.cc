@@ -65,11 +65,7 @@ TEST(PlannedStopTest, ForcedMatricesWaitForTheOnlyNodeThatCanHoldThem) {
     terminate_nodes(job, {0});
     job.cluster.simulator.run_for(downtime);
     job.cluster.simulator.start_node(0);
-    const Job ended = job.wait_for_end(1);
-    ASSERT_TRUE(ended.outcome) << ended.error;
-    EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
-    EXPECT_EQ(ended.outcome->statistics.positions_expanded,
-              ended.outcome->result.reachable_positions);
+    expect_no_repeated_work(job, 1);
   }
 }
 
@@ -177,7 +173,7 @@ TEST(PlannedStopTest, RollingRestartKeepsTheWorkOfAPausedJob) {
   expect_no_repeated_work(job, 0);
 }
 
-TEST(PlannedStopTest, JobThatWaitsForItsFirstShareStartsAgain) {
+TEST(PlannedStopTest, JobThatWaitsForItsFirstShareKeepsItsWork) {
   LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
   for (NodeId index = 0; index < 6; ++index)
     job.submit_job(1 + (index % 2), {.max_positions = 100'000 + index}, JobPriority::kHigh);
@@ -186,11 +182,30 @@ TEST(PlannedStopTest, JobThatWaitsForItsFirstShareStartsAgain) {
   job.wait_for_job(
       0, [](const Job& reply) { return reply.waiting_reason.starts_with("other large jobs"); });
   terminate_nodes(job, {0});
-  const SearchOutcome outcome = job.wait_for_end(1).outcome.value();
-  EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
-  // Expected failure: the driver does not hand the job over.
-  const std::uint64_t recovery_count = outcome.statistics.recoveries;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery_count, 0), "recovery_count");
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, OnlyNodeResumesWhereItHasStopped) {
+  RunningJob job(create_long_job_scenario(1, 1));
+  EXPECT_LT(terminate_nodes(job, {0}) / 1s, 3);
+  job.simulator.power_off_node(0);
+  job.simulator.start_node(0);
+  expect_no_repeated_work(job, 0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(PlannedStopTest, CrashAfterAResumptionFromTheSnapshotOfAStopCountsARecovery) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.solo_snapshot_interval = 1h;
+  RunningJob job(scenario);
+  restart_node_gracefully(job, 0);
+  job.wait_for_depth(0, 2 * kFaultDepth);
+  job.simulator.restart_node(0);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_GE(statistics.positions_expanded, get_large_job_puzzle().result.reachable_positions);
+  EXPECT_EQ(
+      statistics.recoveries,
+      statistics.positions_expanded > get_large_job_puzzle().result.reachable_positions ? 1 : 0);
 }
 
 TEST(PlannedStopTest, SuccessorWithoutAFreeSlotResumesTheSearch) {
@@ -447,15 +462,19 @@ TEST(PlannedStopTest, QueuedJobCountsACrashButNoPlannedStop) {
   EXPECT_EQ(job.wait_for_end((driver_id + 1) % 3).outcome.value().statistics.recoveries, 1);
 }
 
-TEST(PlannedStopTest, SmallJobThatIsRepeatedCountsARecovery) {
+TEST(PlannedStopTest, StopOfAllNodesAddsNoRecoveryToQueuedJobs) {
   LargeJob job(create_short_queue_scenario(), get_large_job_puzzle(), {.wait_timeout = 1h});
+  job.select_job(fill_queue(job).back());
+  terminate_nodes(job, {0, 1, 2});
+  for (NodeId node_id = 0; node_id < 3; ++node_id) job.cluster.simulator.start_node(node_id);
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, SmallJobDoesNotDelayAStop) {
+  LargeJob job(create_short_queue_scenario(), get_large_job_puzzle());
   job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 1h);
-  const std::string started_id = job.submit_job(0, {.force = true});
-  const std::string queued_id = fill_queue(job).back();
-  terminate_nodes(job, {0});
-  job.select_job(started_id);
-  EXPECT_EQ(job.wait_for_end(1).outcome.value().statistics.recoveries, 1);
-  job.select_job(queued_id);
+  job.submit_job(0);
+  EXPECT_LT(terminate_nodes(job, {0}) / 1ms, 1000);
   expect_no_repeated_work(job, 1);
 }
 

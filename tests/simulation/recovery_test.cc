@@ -439,12 +439,9 @@ TEST(RecoveryTest, LongTaskDoesNotCountAsAStall) {
 TEST(RecoveryTest, CountsARecoveryForEachTotalPowerLoss) {
   RunningJob job(create_long_job_scenario(3, 1));
   for (int loss_count = 0; loss_count < 3; ++loss_count) {
-    for (NodeId node_id = 0; node_id < 3; ++node_id) {
-      job.simulator.power_off_node(node_id);
-      job.simulator.get_disk(node_id).restore_snapshot({});
-    }
+    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.power_off_node(node_id);
     for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
-    job.simulator.run_for(8s);
+    job.wait_for_depth(0, kFaultDepth + (20 * (loss_count + 1)));
   }
   EXPECT_EQ(job.verify_result(0).recoveries, 3);
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -118,11 +119,9 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   heartbeat.set_useful_machine_count(useful_machine_count_);
   if (!queue_limits_.empty())
     heartbeat.set_max_queued_bytes(std::ranges::min(std::views::values(queue_limits_)));
-  // A node that has not replied in this term has at most the capacity of an earlier announcement.
-  const bool has_all_capacities = capacities_.size() == environment_.get_node_count();
-  if (has_all_capacities || inherited_capacity_bytes_ > 0) {
-    heartbeat.set_max_capacity_bytes(std::max(std::ranges::max(std::views::values(capacities_)),
-                                              has_all_capacities ? 0 : inherited_capacity_bytes_));
+  if (std::exchange(sends_capacities_, false)) {
+    heartbeat.mutable_capacities()->Assign(capacities_.begin(), capacities_.end());
+    sent_capacity_sum_ = std::reduce(capacities_.begin(), capacities_.end());
   }
   if (std::exchange(sends_roster_, false)) {
     wire::Roster& roster = *heartbeat.mutable_roster();
@@ -179,8 +178,13 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
   }
   if (node < environment_.get_node_count()) {
     queue_limits_[node] = message.max_queued_bytes();
-    capacities_[node] = message.capacity_bytes();
-    inherited_capacity_bytes_ = std::max(inherited_capacity_bytes_, message.max_capacity_bytes());
+    sends_capacities_ |=
+        std::exchange(capacities_[node], message.capacity_bytes()) != message.capacity_bytes() ||
+        message.capacity_sum() != sent_capacity_sum_;
+    for (int other = 0; other < std::min<int>(message.capacities_size(), std::ssize(capacities_));
+         ++other) {
+      if (capacities_[other] == 0) capacities_[other] = message.capacities(other);
+    }
   }
   Contact& contact = contacts_[node];
   contact.time = environment_.clock->get_time();

@@ -111,8 +111,11 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   bool sends_roster_ = true;
   std::uint32_t useful_machine_count_ = 0;
   std::map<NodeId, std::uint64_t> queue_limits_;  // The last max_queued_bytes of each node.
-  std::map<NodeId, std::uint64_t> capacities_;    // The last capacity_bytes of each node.
-  std::uint64_t inherited_capacity_bytes_ = 0;    // The greatest max_capacity_bytes of a reply.
+  // For Heartbeat.capacities. A node's own report replaces what others know of it.
+  std::vector<std::uint64_t> capacities_ =
+      std::vector<std::uint64_t>(environment_.get_node_count());
+  std::uint64_t sent_capacity_sum_ = 0;
+  bool sends_capacities_ = true;
   // Both have an entry for each node and each of workers_.
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, Contact> contacts_;

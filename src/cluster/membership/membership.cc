@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <numeric>
 #include <utility>
 
 #include "base/probe.h"
@@ -146,7 +147,10 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   reply.set_term(max_term_);
   reply.set_max_queued_bytes(compute_queue_limit(environment_));
   reply.set_capacity_bytes(environment_.memory_accountant.get_capacity_bytes());
-  reply.set_max_capacity_bytes(max_capacity_bytes_);
+  reply.set_capacity_sum(std::reduce(capacities_.begin(), capacities_.end()));
+  const auto& announced = request.heartbeat().capacities();
+  if (std::ranges::count(announced, 0) > std::ranges::count(capacities_, 0))
+    reply.mutable_capacities()->Assign(capacities_.begin(), capacities_.end());
   return reply;
 }
 
@@ -171,7 +175,10 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
 
   useful_machine_count_ = heartbeat.useful_machine_count();
   if (heartbeat.max_queued_bytes() > 0) max_queued_bytes_ = heartbeat.max_queued_bytes();
-  if (heartbeat.max_capacity_bytes() > 0) max_capacity_bytes_ = heartbeat.max_capacity_bytes();
+  for (int node = 0; node < std::min<int>(heartbeat.capacities_size(), std::ssize(capacities_));
+       ++node) {
+    if (heartbeat.capacities(node) > 0) capacities_[node] = heartbeat.capacities(node);
+  }
   if (heartbeat.has_roster() && heartbeat.roster_id() != roster_id_) {
     std::vector<Worker> workers;
     for (const wire::Worker& worker : heartbeat.roster().workers())

@@ -63,10 +63,8 @@ class Membership {
 
   // Returns the bytes of unfinished jobs that the node with the least memory can hold.
   [[nodiscard]] std::uint64_t get_max_queued_bytes() const;
-  // Returns the greatest memory capacity of a node, live or not, or UINT64_MAX if it is unknown.
-  [[nodiscard]] std::uint64_t get_max_capacity_bytes() const {
-    return max_capacity_bytes_ > 0 ? max_capacity_bytes_ : UINT64_MAX;
-  }
+  // Returns the last known memory capacity of each node, live or not, or 0 if there is none.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_capacities() const { return capacities_; }
 
  private:
   wire::MembershipReply handle_request(NodeId origin, const wire::MembershipRequest& request);
@@ -98,7 +96,8 @@ class Membership {
   std::uint64_t roster_id_ = 0;
   std::uint32_t useful_machine_count_ = 0;
   std::uint64_t max_queued_bytes_ = kMaxQueuedBytes;  // From the heartbeats.
-  std::uint64_t max_capacity_bytes_ = 0;              // Likewise; 0 if unknown.
+  std::vector<std::uint64_t> capacities_ =
+      std::vector<std::uint64_t>(environment_.get_node_count());
   std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
   Ballot ballot_;                           // Of the last accepted heartbeat.
   std::optional<NodeId> coordinator_id_;

@@ -29,7 +29,6 @@ constexpr std::size_t kMaxRefreshedJobCount = 2048;
 Record encode_assigned_record(stored::JobRecord fields, std::uint32_t generation,
                               const ProcessId& driver) {
   fields.set_generation(generation);
-  fields.set_idle_driver_count(std::min(fields.idle_driver_count(), generation));
   fields.set_driver_id(driver.node_id);
   fields.set_driver_boot_id(driver.boot_id);
   return encode_record(std::move(fields), RecordState::kSubmitted);
@@ -37,7 +36,7 @@ Record encode_assigned_record(stored::JobRecord fields, std::uint32_t generation
 
 }  // namespace
 
-Record change_driver(const StoredRecord& record, const ProcessId& driver, bool was_idle) {
+Record change_driver(const StoredRecord& record, const ProcessId& driver) {
   stored::JobRecord fields = parse_fields(record);
   if (fields.generation() == std::numeric_limits<std::uint32_t>::max()) {
     fields.set_error(
@@ -46,7 +45,6 @@ Record change_driver(const StoredRecord& record, const ProcessId& driver, bool w
     return encode_record(std::move(fields), RecordState::kFailed);
   }
   const std::uint32_t generation = fields.generation() + 1;
-  if (was_idle) fields.set_idle_driver_count(fields.idle_driver_count() + 1);
   return encode_assigned_record(std::move(fields), generation, driver);
 }
 
@@ -196,12 +194,6 @@ void Assignments::refresh_driven_jobs() {
                       [this](bool /*is_synced*/) { is_refreshing_ = false; });
 }
 
-bool Assignments::is_driver_idle(const Assignment& assignment) const {
-  const auto found = stopping_drivers_.find(assignment.driver.node_id);
-  return found != stopping_drivers_.end() && found->second.process == assignment.driver &&
-         !found->second.started_ids.contains(assignment.record->id);
-}
-
 void Assignments::reassign_jobs(std::vector<JobId> ids) {
   const std::size_t job_count = ids.size();
   choose_drivers(job_count, [this, ids = std::move(ids)](const std::vector<ProcessId>& drivers) {
@@ -210,7 +202,7 @@ void Assignments::reassign_jobs(std::vector<JobId> ids) {
       const Assignment* assignment = find_assignment(id);
       if (assignment == nullptr || !is_responsible_for_orphans()) continue;
       const ProcessId& driver = drivers[records.size() % drivers.size()];
-      records.push_back(change_driver(*assignment->record, driver, is_driver_idle(*assignment)));
+      records.push_back(change_driver(*assignment->record, driver));
     }
     if (!records.empty()) {
       record_probe("scheduler_jobs_reassigned");

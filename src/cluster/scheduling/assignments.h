@@ -21,8 +21,8 @@ struct ProcessId {
 };
 
 // Returns the next generation of a submitted `record`, which names `driver`, or a failed record if
-// there is no next generation. With `was_idle`, the previous driver has not searched the job.
-Record change_driver(const StoredRecord& record, const ProcessId& driver, bool was_idle);
+// there is no next generation.
+Record change_driver(const StoredRecord& record, const ProcessId& driver);
 
 // Returns the memory that an unfinished job takes on each node.
 std::size_t estimate_queued_bytes(const StoredRecord& record);
@@ -59,10 +59,6 @@ class Assignments {
   void assign_first_drivers(std::vector<Record> records,
                             const std::function<void(std::vector<Record>)>& callback);
 
-  // Records that `driver` is stopping, and is an idle driver of all jobs but `started_ids`.
-  void set_started_jobs(const ProcessId& driver, std::set<JobId> started_ids) {
-    stopping_drivers_[driver.node_id] = {driver, std::move(started_ids)};
-  }
   // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
   // node.
   void reassign_orphaned_jobs();
@@ -71,12 +67,6 @@ class Assignments {
   void refresh_driven_jobs();
 
  private:
-  struct StoppingDriver {
-    ProcessId process;
-    std::set<JobId> started_ids;
-  };
-
-  [[nodiscard]] bool is_driver_idle(const Assignment& assignment) const;
   [[nodiscard]] bool is_responsible_for_orphans() const;
   void reassign_jobs(std::vector<JobId> ids);
 
@@ -85,7 +75,6 @@ class Assignments {
   Replicator& replicator_;
   std::map<JobId, Assignment> assignments_;
   std::map<ProcessId, std::set<JobId>> jobs_by_driver_;
-  std::map<NodeId, StoppingDriver> stopping_drivers_;  // The last one of each node.
   std::size_t byte_count_ = 0;
   MemoryReservation memory_ = context_.environment.memory_accountant.charge_bytes(0);
   std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.

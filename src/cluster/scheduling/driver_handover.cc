@@ -15,74 +15,34 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 // Short, because the driver has already missed a member's timeout and its attempt has ended.
 constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
-constexpr Duration kCapacityTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
-                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
-                   bool awaits_invitation, bool is_idle) {
-  wire::SchedulerRequest request;
-  request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
-  request.mutable_handover()->set_driver_id(driver_id);
-  request.mutable_handover()->set_is_planned(is_planned);
-  request.mutable_handover()->set_awaits_invitation(awaits_invitation);
-  request.mutable_handover()->set_is_idle(is_idle);
-  if (searched_outcome != nullptr)
-    *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
-  gatherer.gather_replies(
-      {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
-      [](const GatherReplies&) {});
-}
-
 void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              const Membership& membership, const std::string& job_id,
-                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
-                             const SearchOutcome* searched_outcome) {
-  std::vector<NodeId> candidates = membership.list_nodes(NodeState::kReady);
-  std::erase(candidates, driver_id);
+                             HandoverRequest handover) {
+  std::vector<NodeId>& candidates = handover.successor_ids;
+  if (candidates.empty()) candidates = membership.list_nodes(NodeState::kReady);
+  std::erase(candidates, handover.driver_id);
   if (candidates.empty()) return;
   // The silent driver would relay the gathers of a successor in its own row.
   const std::size_t column_count = get_grid_column_count(environment.get_node_count());
   const NodeId successor_id = std::ranges::min(candidates, {}, [&](NodeId node) {
-    std::size_t hash = attempt_id;
+    std::size_t hash = handover.attempt_id;
     boost::hash_combine(hash, node);
-    return std::pair(node / column_count == driver_id / column_count, hash);
+    return std::pair(node / column_count == handover.driver_id / column_count, hash);
   });
-  send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome,
-                /*awaits_invitation=*/is_planned && searched_outcome == nullptr, /*is_idle=*/false);
-}
-
-void find_largest_node(const Environment& environment, Gatherer& gatherer,
-                       const Membership& membership,
-                       std::function<void(const LargestNode&)> completion) {
   wire::SchedulerRequest request;
-  request.mutable_capacity();
-  std::vector<NodeId> node_ids = membership.list_nodes(NodeState::kReady);
-  if (std::ranges::count(node_ids, environment.node_id) == 0)
-    node_ids.push_back(environment.node_id);
+  wire::Handover& message = *request.mutable_handover();
+  message.set_job_id(decode_hexadecimal(job_id).value_or(""));
+  message.set_driver_id(handover.driver_id);
+  message.set_is_planned(handover.is_planned);
+  message.set_awaits_invitation(handover.awaits_invitation);
+  if (handover.searched_outcome != nullptr)
+    *message.mutable_searched_outcome() = encode_outcome(*handover.searched_outcome);
   gatherer.gather_replies(
-      {GatherService::kScheduler, std::move(node_ids), request.SerializeAsString(),
-       kCapacityTimeout},
-      [&environment, &membership,
-       completion = std::move(completion)](const GatherReplies& replies) {
-        std::uint64_t max_bytes = environment.memory_accountant.get_capacity_bytes();
-        std::optional<NodeId> successor_id;
-        for (const auto& [node_id, reply] : replies) {
-          wire::CapacityReply capacity;
-          if (!capacity.ParseFromString(reply.payload) || capacity.capacity_bytes() <= max_bytes)
-            continue;
-          max_bytes = capacity.capacity_bytes();
-          successor_id = node_id;
-        }
-        std::vector<NodeId> absent_ids;
-        for (NodeId node_id = 0; node_id < environment.get_node_count(); ++node_id) {
-          if (!replies.contains(node_id)) absent_ids.push_back(node_id);
-        }
-        const bool may_be_down =
-            !absent_ids.empty() && membership.get_max_capacity_bytes() > max_bytes;
-        completion({successor_id, may_be_down, std::move(absent_ids)});
-      });
+      {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
+      [](const GatherReplies&) {});
 }
 
 // The read runs beside the ping. It keeps a cut-off node from writing a record that would later
@@ -102,7 +62,6 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
   const auto pass_check = [this, id, suspect = *assignment, is_driver_request, outcome,
                            is_planned = request.is_planned(),
                            awaits_invitation = request.awaits_invitation(),
-                           is_idle = request.is_idle(),
                            remaining_count = std::make_shared<int>(is_driver_request ? 1 : 2)] {
     const Assignments::Assignment* current = assignments_.find_assignment(id);
     if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
@@ -115,10 +74,9 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
                  is_driver_request ? "has requested a driver change" : "does not answer");
     ++context_.metrics.jobs_reassigned;
     const Environment& environment = context_.environment;
-    take_over_job_(
-        change_driver(*suspect.record, {environment.node_id, environment.boot_id}, is_idle),
-        is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
-        awaits_invitation);
+    take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
+                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
+                   awaits_invitation);
   };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();

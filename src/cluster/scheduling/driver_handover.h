@@ -10,29 +10,20 @@
 
 namespace neroli {
 
-// Asks one node to replace `driver_id`. All members of one attempt ask the same node.
-void request_driver_handover(const Environment& environment, Gatherer& gatherer,
-                             const Membership& membership, const std::string& job_id,
-                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
-                             const SearchOutcome* searched_outcome = nullptr);
-
-// Asks `successor_id` to take the job over from `driver_id`. `searched_outcome` may be null.
-// With `awaits_invitation`, the successor resumes the search without waiting for a slot.
-// With `is_idle`, `driver_id` has not searched the job.
-void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
-                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
-                   bool awaits_invitation, bool is_idle);
-
-struct LargestNode {
-  std::optional<NodeId> ready_id;  // The ready node with the most memory, if this one has less.
-  bool may_be_down = false;        // A node that has not answered can have more than all others.
-  std::vector<NodeId> absent_ids;  // The nodes that have not answered, ascending.
+struct HandoverRequest {
+  NodeId driver_id = 0;
+  std::uint64_t attempt_id = 0;            // All requests of one attempt go to the same node.
+  std::vector<NodeId> successor_ids = {};  // If empty, any ready node.
+  // These are the fields of wire::Handover.
+  bool is_planned = false;
+  bool awaits_invitation = false;
+  const SearchOutcome* searched_outcome = nullptr;
 };
 
-// `completion` runs later. The references must outlive the call.
-void find_largest_node(const Environment& environment, Gatherer& gatherer,
-                       const Membership& membership,
-                       std::function<void(const LargestNode&)> completion);
+// Asks one node to replace the driver.
+void request_driver_handover(const Environment& environment, Gatherer& gatherer,
+                             const Membership& membership, const std::string& job_id,
+                             HandoverRequest handover);
 
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // requests it. It needs no coordinator, which may be the same node. A lost request costs only time:

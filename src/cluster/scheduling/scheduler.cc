@@ -37,8 +37,6 @@ constexpr Duration kOutcomeBatchDelay = milliseconds(500);
 constexpr std::size_t kMinBacklogSize = 8;
 // A search that completes within this time after its solution needs no solution record.
 constexpr Duration kSolutionDelay = milliseconds(50);
-// A silent node delays the stop of a driver with queued jobs by this long.
-constexpr Duration kStartedJobsTimeout = milliseconds(500);
 
 }  // namespace
 
@@ -81,17 +79,33 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
     return schedule_starts();
   }
   if (found == jobs_.end()) return;
-  queue_.remove_job(found->second.rank);
-  oversized_jobs_.remove_job(found->second.rank);
-  if (found->second.solution_timer) commit_solution(found->second);
-  jobs_.erase(found);
-  handed_over_ids_.erase(id);
-  share_client_.release_share(id);
+  DrivenJob& job = found->second;
+  if (job.solution_timer) commit_solution(job);
   if (record->version.state == RecordState::kCancelled) correct_cancellation(*record);
+  const bool is_running = job.state == DriverState::kRunning;
+  set_state(job, DriverState::kCommitting);
+  jobs_.erase(id);
   reported_progress_.erase(id);
-  if (running_ids_.erase(id) == 0) return;
+  if (!is_running) return;
   record_probe("scheduler_search_stopped");
   search_->stop_search(format_job_id(id));
+}
+
+Scheduler::DrivenJob* Scheduler::find_job(const std::string& job_id, DriverState state) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  const auto found = id ? jobs_.find(*id) : jobs_.end();
+  return found != jobs_.end() && found->second.state == state ? &found->second : nullptr;
+}
+
+void Scheduler::set_state(DrivenJob& job, DriverState state) {
+  const JobId& id = job.rank.id;
+  job.state = state;
+  job.shortage = nullptr;
+  queue_.remove_job(job.rank);
+  handed_over_ids_.erase(id);
+  share_client_.release_share(id);
+  running_ids_.erase(id);
+  if (state == DriverState::kRunning) running_ids_.insert(id);
   schedule_starts();
 }
 
@@ -136,7 +150,10 @@ void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_d
   if (found != jobs_.end()) {
     found->second.lost_driver_id = lost_driver_id;
     found->second.searched_outcome = std::move(searched_outcome);
-    if (is_new && awaits_invitation) handed_over_ids_.insert(record->id);
+    if (is_new && awaits_invitation) {
+      found->second.state = DriverState::kHandedOver;
+      handed_over_ids_.insert(record->id);
+    }
   }
   commit_record(record, {});
 }
@@ -218,63 +235,31 @@ void Scheduler::start_searches() {
   }
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();
-  if (started_ids_) report_started_jobs([] {});
 }
 
 void Scheduler::start_queued_job(DrivenJob& job) {
   const JobId id = job.rank.id;
   job.size_class = queue_.get_size_class(job.rank);
-  queue_.remove_job(job.rank);
-  handed_over_ids_.erase(id);
+  set_state(job, DriverState::kRunning);
   const stored::JobRecord fields = parse_fields(*job.record);
-  running_ids_.insert(id);
-  record_search_count();
   ++context_.metrics.searches_started;
   search_->start_search({.job_id = format_job_id(id),
                          .canonical_puzzle = fields.canonical_puzzle(),
                          .options = decode_options(fields),
                          .earlier_driver_count = fields.generation(),
-                         .idle_driver_count = fields.idle_driver_count(),
                          .lost_driver_id = job.lost_driver_id,
                          .searched_outcome = std::move(job.searched_outcome),
                          .priority = fields.priority()});
-  // The search service of a stopping node can decline the job.
-  if (started_ids_ && search_->get_progress(format_job_id(id))) {
-    started_ids_->insert(id);
-    is_report_current_ = false;
-  }
 }
 
-// The report comes first, because the node must exit as soon as its searches have released it.
 void Scheduler::hand_over_searches(std::function<void()> completion) {
-  started_ids_.emplace();
   for (const auto& [id, job] : jobs_) {
-    if (!queue_.contains_job(job.rank) || job.searched_outcome) started_ids_->insert(id);
+    const SearchOutcome* outcome =
+        job.shortage ? job.shortage->demand.searched_outcome.get() : nullptr;
+    if (outcome != nullptr && outcome->statistics.bytes_sent > 0)
+      request_successor(id, {.searched_outcome = outcome});
   }
-  report_started_jobs([this, completion = std::move(completion)] {
-    oversized_jobs_.hand_over_outcomes();
-    search_->hand_over_searches(completion);
-  });
-}
-
-// Lets the node that reassigns this driver's jobs tell which of them lose no work. Only the
-// `recoveries` of those jobs depends on it. `completion` may run inside the call.
-void Scheduler::report_started_jobs(std::function<void()> completion) {
-  if (is_reporting_ || is_report_current_) return completion();
-  std::erase_if(*started_ids_, [this](const JobId& id) { return !jobs_.contains(id); });
-  if (!has_reported_ && started_ids_->size() == jobs_.size()) return completion();
-  wire::SchedulerRequest request;
-  request.mutable_started_jobs()->set_boot_id(context_.environment.boot_id);
-  for (const JobId& id : *started_ids_) request.mutable_started_jobs()->add_ids(encode_job_id(id));
-  is_report_current_ = is_reporting_ = has_reported_ = true;
-  context_.gatherer.gather_replies(
-      {GatherService::kScheduler, membership_.list_nodes(NodeState::kReady),
-       request.SerializeAsString(), kStartedJobsTimeout},
-      [this, completion = std::move(completion)](const GatherReplies&) {
-        is_reporting_ = false;
-        report_started_jobs([] {});
-        completion();
-      });
+  search_->hand_over_searches(std::move(completion));
 }
 
 // An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
@@ -336,68 +321,41 @@ void Scheduler::release_slot(const std::string& job_id) {
   schedule_starts();
 }
 
-void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
-                               std::uint64_t attempt_id, bool is_planned) {
-  request_driver_handover(context_.environment, context_.gatherer, membership_, job_id, driver_id,
-                          attempt_id, is_planned);
-}
-
-void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) {
+std::vector<NodeCondition> Scheduler::list_node_conditions() {
+  std::vector<NodeCondition> nodes;
+  for (const std::uint64_t capacity_bytes : membership_.get_capacities()) {
+    const bool is_ready = is_node_ready(nodes.size());
+    nodes.push_back({capacity_bytes > 0 ? capacity_bytes : UINT64_MAX, is_ready, is_ready});
+    // A node of unknown capacity could be smaller, and pass the job back.
+    nodes.back().is_reachable &= capacity_bytes > 0;
+  }
   const Environment& environment = context_.environment;
-  request_driver_handover(environment, context_.gatherer, membership_, job_id, environment.node_id,
-                          environment.generate_random(), /*is_planned=*/true, &outcome);
+  nodes.at(environment.node_id).capacity_bytes = environment.memory_accountant.get_capacity_bytes();
+  return nodes;
 }
 
-void Scheduler::hand_over_to_largest_node(const std::string& job_id,
-                                          std::shared_ptr<const SearchOutcome> outcome,
-                                          std::function<void(bool has_larger_node)> completion) {
-  const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || !running_ids_.contains(*id)) return;
-  find_largest_node(
-      context_.environment, context_.gatherer, membership_,
-      [this, job_id, record = jobs_.at(*id).record, outcome = std::move(outcome),
-       completion = std::move(completion)](const LargestNode& node) {
-        if (!running_ids_.contains(record->id) || jobs_.at(record->id).record != record) return;
-        const bool is_idle =
-            !outcome &&
-            search_->get_progress(job_id).value_or(SearchProgress{}).positions_so_far <= 1;
-        if (node.ready_id) {
-          send_handover(context_.gatherer, *node.ready_id, job_id, context_.environment.node_id,
-                        /*is_planned=*/true, outcome.get(), /*awaits_invitation=*/false, is_idle);
-        }
-        completion(node.ready_id || node.may_be_down);
-        if (!node.ready_id && node.may_be_down) suspend_oversized_job(record->id, outcome, is_idle);
-      });
+void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
+                               std::uint64_t attempt_id) {
+  request_driver_handover(context_.environment, context_.gatherer, membership_, job_id,
+                          {driver_id, attempt_id});
 }
 
-// The wait can take minutes, so the job must hold neither a slot nor the memory of a search.
-void Scheduler::suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome,
-                                      bool is_idle) {
-  const std::string job_id = format_job_id(id);
-  SearchProgress progress = search_->get_progress(job_id).value_or(SearchProgress{});
-  oversized_jobs_.add_job(jobs_.at(id).rank, std::move(outcome), progress, is_idle);
-  reported_progress_[id] = std::move(progress);
-  running_ids_.erase(id);
-  search_->stop_search(job_id);
-  schedule_starts();
+void Scheduler::hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
+                              const SearchOutcome* outcome) {
+  if (const DrivenJob* job = find_job(job_id, DriverState::kRunning)) {
+    request_successor(job->rank.id, {.successor_ids = std::move(successor_ids),
+                                     .awaits_invitation = outcome == nullptr,
+                                     .searched_outcome = outcome});
+  }
 }
 
-// The job then fails with the error of its next run.
-void Scheduler::requeue_oversized_job(const JobRank& rank,
-                                      std::shared_ptr<const SearchOutcome> outcome) {
-  DrivenJob& job = jobs_.at(rank.id);
-  job.searched_outcome = std::move(outcome);
-  job.has_released_slot = false;
-  reported_progress_.erase(rank.id);
-  queue_.add_job(rank);
-  schedule_starts();
-}
-
-void Scheduler::fail_oversized_job(const JobId& id, std::string error) {
-  const std::string job_id = format_job_id(id);
-  const SearchProgress progress = get_progress(job_id).value_or(SearchProgress{});
-  running_ids_.insert(id);  // fail_search removes it, and ignores any other job.
-  fail_search(job_id, std::move(error), progress);
+void Scheduler::request_successor(const JobId& id, HandoverRequest handover) {
+  const Environment& environment = context_.environment;
+  handover.driver_id = environment.node_id;
+  handover.attempt_id = environment.generate_random();
+  handover.is_planned = true;
+  request_driver_handover(environment, context_.gatherer, membership_, format_job_id(id),
+                          std::move(handover));
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {
@@ -405,15 +363,11 @@ bool Scheduler::is_job_ended(const std::string& job_id) {
   return id && context_.replica.is_job_ended(*id);
 }
 
-bool Scheduler::is_job_oversized(const std::string& job_id) {
+std::optional<DriverState> Scheduler::get_driver_state(const std::string& job_id) {
   const std::optional<JobId> id = parse_job_id(job_id);
-  return id && jobs_.contains(*id) && oversized_jobs_.contains_job(jobs_.at(*id).rank);
-}
-
-bool Scheduler::has_uncommitted_outcome(const std::string& job_id) {
-  const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || running_ids_.contains(*id)) return false;
-  return jobs_.contains(*id) || uncommitted_ids_.contains(*id);
+  if (!id) return std::nullopt;
+  if (const auto found = jobs_.find(*id); found != jobs_.end()) return found->second.state;
+  return uncommitted_ids_.contains(*id) ? std::optional(DriverState::kCommitting) : std::nullopt;
 }
 
 void Scheduler::report_solution(const std::string& job_id, std::vector<Move> solution) {
@@ -443,16 +397,17 @@ void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_
 
 void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome) {
   ++context_.metrics.searches_completed;
-  std::optional<stored::JobRecord> fields = finish_search(job_id);
-  if (!fields) return;
+  DrivenJob* const job = find_job(job_id, DriverState::kRunning);
+  if (job == nullptr) return;
+  stored::JobRecord fields = finish_search(*job);
   // A valid outcome includes the solution, and an invalid one casts doubt on it.
-  if (DrivenJob& job = jobs_.at(decode_job_id(fields->id())); job.solution_timer) {
-    job.solution_timer.reset();
-    job.solution.reset();
+  if (job->solution_timer) {
+    job->solution_timer.reset();
+    job->solution.reset();
   }
   const auto record = std::make_shared<Record>();
   context_.environment.compute_executor->submit_short_work(
-      [record, fields = std::move(*fields), outcome = std::move(outcome),
+      [record, fields = std::move(fields), outcome = std::move(outcome),
        progress = get_progress(job_id).value_or(SearchProgress{}),
        validator = validator_]() mutable {
         *record = create_outcome_record(std::move(fields), outcome, progress, validator);
@@ -462,21 +417,21 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
 
 void Scheduler::fail_search(const std::string& job_id, std::string error,
                             const SearchProgress& progress) {
-  ++context_.metrics.searches_failed;
-  std::optional<stored::JobRecord> fields = finish_search(job_id);
-  if (!fields) return;
-  fields->set_error(std::move(error));
-  set_last_progress(progress, *fields);
-  publish_outcome(encode_record(std::move(*fields), RecordState::kFailed));
+  if (DrivenJob* job = find_job(job_id, DriverState::kRunning))
+    fail_job(*job, std::move(error), progress);
 }
 
-std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job_id) {
-  const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || running_ids_.erase(*id) == 0) return std::nullopt;
-  share_client_.release_share(*id);
-  const DrivenJob& job = jobs_.at(*id);
+void Scheduler::fail_job(DrivenJob& job, std::string error, const SearchProgress& progress) {
+  ++context_.metrics.searches_failed;
+  stored::JobRecord fields = finish_search(job);
+  fields.set_error(std::move(error));
+  set_last_progress(progress, fields);
+  publish_outcome(encode_record(std::move(fields), RecordState::kFailed));
+}
+
+stored::JobRecord Scheduler::finish_search(DrivenJob& job) {
+  set_state(job, DriverState::kCommitting);
   stored::JobRecord fields = parse_fields(*job.record);
-  fields.clear_idle_driver_count();
   const Clock& clock = *context_.environment.clock;
   if (!job.size_class) next_estimate_time_ = clock.get_time() + kEstimateDelay;
   const std::chrono::duration<double> elapsed =
@@ -489,7 +444,6 @@ std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job
                           std::bind_front(&ShareClient::has_request, &share_client_))) {
     has_backlog_ = false;
   }
-  schedule_starts();
   return fields;
 }
 
@@ -513,7 +467,7 @@ void Scheduler::schedule_driver_change(DrivenJob& job, Duration delay) {
   job.driver_change_timer = environment.clock->start_timer(delay, [&, this] {
     if (membership_.get_coordinator_id()) {
       replace_driver(format_job_id(job.record->id), environment.node_id,
-                     environment.generate_random(), /*is_planned=*/false);
+                     environment.generate_random());
     }
     schedule_driver_change(job, kDriverChangeRetryDelay);
   });
@@ -525,8 +479,7 @@ void Scheduler::request_driver_change_for_waiting_jobs() {
   if (is_full_mesh(environment)) return;
   for (const JobId& id : running_ids_) {
     if (!share_client_.has_request(id) || share_client_.has_machines(id)) continue;
-    replace_driver(format_job_id(id), environment.node_id, environment.generate_random(),
-                   /*is_planned=*/true);
+    request_successor(id, {.awaits_invitation = true});
   }
 }
 
@@ -624,19 +577,7 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     message.set_is_accepted(accepts_import(request.import_check()));
     return reply(message.SerializeAsString());
   }
-  if (request.has_capacity()) {
-    wire::CapacityReply capacity;
-    capacity.set_capacity_bytes(context_.environment.memory_accountant.get_capacity_bytes());
-    return reply(capacity.SerializeAsString());
-  }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
-  if (request.has_started_jobs()) {
-    std::set<JobId> ids;
-    for (const std::string& id : request.started_jobs().ids()) {
-      if (id.size() == sizeof(JobId)) ids.insert(decode_job_id(id));
-    }
-    assignments_.set_started_jobs({origin, request.started_jobs().boot_id()}, std::move(ids));
-  }
   wire::ProgressReply message;
   const auto add_progress = [&](const std::string& job_id, const SearchProgress& progress) {
     wire::SearchProgress& search = *message.add_searches();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,7 +13,6 @@
 
 #include "cluster/scheduling/driver_handover.h"
 #include "cluster/scheduling/job_queue.h"
-#include "cluster/scheduling/oversized_jobs.h"
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
@@ -44,25 +44,32 @@ class Scheduler final : public SearchHost {
   void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
   void release_share(const std::string& job_id) override;
   void release_slot(const std::string& job_id) override;
-  void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) override;
-  void hand_over_to_largest_node(const std::string& job_id,
-                                 std::shared_ptr<const SearchOutcome> outcome,
-                                 std::function<void(bool has_larger_node)> completion) override;
-  void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
-                      bool is_planned) override;
+  std::vector<NodeCondition> list_node_conditions() override;
+  void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
+                     const SearchOutcome* outcome) override;
+  void replace_driver(const std::string& job_id, NodeId driver_id,
+                      std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
-  bool is_job_oversized(const std::string& job_id) override;
-  bool has_uncommitted_outcome(const std::string& job_id) override;
+  std::optional<DriverState> get_driver_state(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
   void fail_search(const std::string& job_id, std::string error,
                    const SearchProgress& progress) override;
+  void report_oversized_job(const std::string& job_id, MemoryShortage shortage,
+                            SearchProgress progress) override;
 
  private:
+  struct Shortage {
+    MemoryShortage demand;
+    TimePoint start_time;
+    std::array<MemoryReservation, 2> memory = {};  // In oversized_budget_, and on the node.
+  };
   struct DrivenJob {
     Record record;
     JobRank rank;
     std::optional<TimePoint> submission_time;
+    DriverState state = DriverState::kQueued;
+    std::unique_ptr<Shortage> shortage{};  // In kOversized.
     std::optional<NodeId> lost_driver_id{};
     std::shared_ptr<const SearchOutcome> searched_outcome{};
     bool is_committed = false;  // Of `record`.
@@ -80,6 +87,10 @@ class Scheduler final : public SearchHost {
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
                      std::shared_ptr<const SearchOutcome> searched_outcome, bool awaits_invitation);
   void correct_cancellation(const StoredRecord& record);
+  // Returns nullptr unless the job is in `state`.
+  DrivenJob* find_job(const std::string& job_id, DriverState state);
+  // Releases what the job has held in its previous state.
+  void set_state(DrivenJob& job, DriverState state);
   void record_search_count();
   void schedule_starts();
   [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
@@ -87,16 +98,16 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] std::optional<JobRank> find_startable_job() const;
   void start_searches();
   void start_queued_job(DrivenJob& job);
-  void report_started_jobs(std::function<void()> completion);
   void estimate_queued_job();
-  void suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome,
-                             bool is_idle);
-  void requeue_oversized_job(const JobRank& rank, std::shared_ptr<const SearchOutcome> outcome);
-  void fail_oversized_job(const JobId& id, std::string error);
+  // Asks for a planned handover from this node.
+  void request_successor(const JobId& id, HandoverRequest handover);
+  // Returns false if the job has failed.
+  bool place_oversized_job(DrivenJob& job);
+  void schedule_oversized_check();
 
-  // Frees the slot of the job's search, and returns the job's fields with its elapsed_seconds.
-  // Returns std::nullopt if the search was stopped.
-  std::optional<stored::JobRecord> finish_search(const std::string& job_id);
+  // Enters kCommitting, and returns the job's fields with its elapsed_seconds.
+  stored::JobRecord finish_search(DrivenJob& job);
+  void fail_job(DrivenJob& job, std::string error, const SearchProgress& progress);
   void publish_outcome(const Record& outcome);
   void schedule_driver_change(DrivenJob& job, Duration delay);
   void request_driver_change_for_waiting_jobs();
@@ -116,22 +127,19 @@ class Scheduler final : public SearchHost {
   ShareClient share_client_;
   ShareServer share_server_;
   DriverHandover handover_;
-  std::map<JobId, DrivenJob> jobs_;  // Queued, running, oversized, or with an unmerged outcome.
+  std::map<JobId, DrivenJob> jobs_;
   std::multiset<JobId> uncommitted_ids_;  // Of the records that this process is still writing.
   JobQueue queue_;
   std::set<JobId> handed_over_ids_;  // Queued jobs that need no slot at the next start_searches.
-  std::set<JobId> running_ids_;
-  OversizedJobs oversized_jobs_{context_.environment, context_.gatherer, membership_,
-                                std::bind_front(&Scheduler::requeue_oversized_job, this),
-                                std::bind_front(&Scheduler::fail_oversized_job, this)};
+  std::set<JobId> running_ids_;      // The jobs in kRunning.
+  // For the outcomes and histograms of the jobs in kOversized.
+  MemoryAccountant oversized_budget_{context_.environment.memory_accountant.get_capacity_bytes() /
+                                     16};
+  std::unique_ptr<Timer> oversized_timer_;
   std::map<JobId, SearchProgress> reported_progress_;  // The last of get_progress, for `jobs_`.
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
-  std::optional<std::set<JobId>> started_ids_;  // From the start of a planned stop.
-  bool is_report_current_ = false;  // The last report_started_jobs has sent all of `started_ids_`.
-  bool is_reporting_ = false;
-  bool has_reported_ = false;
   bool is_estimating_ = false;
   TimePoint next_estimate_time_ = TimePoint::min();
   std::unique_ptr<Timer> estimate_timer_;

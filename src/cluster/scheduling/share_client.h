@@ -6,6 +6,7 @@
 
 #include "cluster/membership/membership.h"
 #include "cluster/scheduling/job_rank.h"
+#include "jobs/search_service.h"
 
 namespace neroli {
 

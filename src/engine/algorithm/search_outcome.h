@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "engine/resources/attempt_context.h"
-#include "jobs/search_service.h"
+#include "jobs/search_outcome.h"
 
 namespace neroli {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "engine/protocol/engine.pb.h"
-#include "jobs/search_service.h"
+#include "jobs/search_outcome.h"
 #include "search/moves/position_space.h"
 
 namespace neroli {

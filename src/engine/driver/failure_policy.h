@@ -2,46 +2,22 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <set>
-#include <string>
 #include <utility>
-#include <vector>
 
-#include "engine/driver/recovery_plan.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
-
-// A driver that has asked for a successor asks again after this time.
-inline constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
 
 // How a job continues after a failed attempt.
 struct FailureResponse {
   Duration retry_delay{};
   bool requests_driver_change = false;  // The driver is likely to be the faulty node.
-  bool hands_over = false;  // Another node should drive, and can read the entries of this one.
-  // If not empty, the job releases the cluster until the retry, and shows this reason.
-  std::string waiting_reason = {};
-  std::string error = {};  // If not empty, the job fails.
 };
 
 // Returns true if another driver is likely to get many more members than the `member_count` of this
 // one, whose link check has found `unreachable_count` failed links of its own.
 bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
-
-// Returns true if the driver is leaving, and another node of `replies` should drive
-// instead: one that stays, or for a driver that stops, one that is only retired.
-bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count);
-
-// Returns the response of a driver that cannot store its part of the search: it hands over if
-// another ready node can, and otherwise retries once. `replies` include its own. `absence_times`
-// has the nodes that are down or unready, and `wait_time` is the time since its first such
-// response.
-FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node,
-                                           const std::set<NodeId>& unready_ids = {},
-                                           const std::map<NodeId, Duration>& absence_times = {},
-                                           Duration wait_time = {});
 
 // Decides on the failures of one job, from those that have occurred since its search last advanced.
 // Performs no I/O and reads no clock.

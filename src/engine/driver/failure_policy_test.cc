@@ -5,8 +5,6 @@
 namespace neroli {
 namespace {
 
-using ::testing::HasSubstr;
-
 constexpr std::uint64_t kStep = 77;
 
 class FailurePolicyTest : public ::testing::Test {
@@ -58,31 +56,6 @@ TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
   EXPECT_TRUE(is_driver_cut_off(/*member_count=*/4, /*unreachable_count=*/5));
   EXPECT_FALSE(is_driver_cut_off(/*member_count=*/5, /*unreachable_count=*/4));
   EXPECT_FALSE(is_driver_cut_off(/*member_count=*/1, /*unreachable_count=*/2));
-}
-
-TEST_F(FailurePolicyTest, DriverWaitsIfTheOnlyNodeWithAWorkingDiskIsUnready) {
-  node.node_count = 3;
-  InviteReplies replies{{0, {}}, {1, {}}, {2, {}}};
-  for (const NodeId node_id : {0, 1})
-    replies[node_id].mutable_storage_failure()->set_detail("full");
-  EXPECT_TRUE(respond_to_storage_failure(replies, node).hands_over);
-  const FailureResponse response = respond_to_storage_failure(replies, node, {2});
-  EXPECT_FALSE(response.hands_over);
-  EXPECT_THAT(response.waiting_reason, HasSubstr("2 of 3 nodes"));
-}
-
-TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
-  node.node_count = 2;
-  InviteReplies replies{{0, {}}, {1, {}}};
-  const auto fail_disk = [&](NodeId node_id) {
-    replies[node_id].mutable_storage_failure()->set_detail("full");
-    replies[node_id].set_storage_failure_count(replies[node_id].storage_failure_count() + 1);
-    return respond_to_storage_failure(replies, node);
-  };
-  EXPECT_TRUE(fail_disk(0).hands_over);
-  EXPECT_THAT(fail_disk(1).waiting_reason, HasSubstr("2 of 2 nodes"));
-  EXPECT_EQ(fail_disk(0).error, "");
-  EXPECT_THAT(fail_disk(1).error, HasSubstr("2 of 2 nodes"));
 }
 
 }  // namespace

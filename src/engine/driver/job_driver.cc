@@ -137,6 +137,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
     spdlog::info("job {}: converting to matrices at depth {}", request_.job_id, state.depth());
   retire_straggler(summary, elapsed);
   state_ = state;
+  known_epoch_ = state.epoch();
   is_waiting_for_tables_ = false;
   if (std::exchange(attempt_->may_need_draining_nodes, attempt_->is_replaying))
     leaving_ids_.clear();
@@ -184,6 +185,9 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     schedule_recovery({});
     return true;
   }
+  const bool is_suspending =
+      state.suspension() != wire::SUSPENSION_NONE || attempt_->directives.requests_suspension();
+  if (is_suspending && suspend_alone()) return false;
   update_demand();
   invite_missing_nodes();
   if (!share_.must_wait(state) || !leaving_ids_.empty()) return true;
@@ -212,9 +216,11 @@ void JobDriver::handle_representation_error(const RepresentationError& error) {
     return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {
-    is_unrepresentable_ = error.get_limit() == RepresentationLimit::kMemory;
-    fail_job(fmt::format("{}; submit the puzzle with representation=auto", error.what()));
-    return;
+    std::string message =
+        fmt::format("{}; submit the puzzle with representation=auto", error.what());
+    if (error.get_limit() != RepresentationLimit::kMemory) return fail_job(std::move(message));
+    return end_job(MemoryShortage{environment_.memory_accountant.get_capacity_bytes() + 1,
+                                  std::move(message)});
   }
   spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error.what());
   record_probe("engine.fall_back_to_positions");
@@ -279,7 +285,7 @@ void JobDriver::complete_if_ready() {
 
 void JobDriver::fail_job(std::string error) { end_job(std::move(error)); }
 
-void JobDriver::end_job(std::variant<SearchOutcome, std::string> outcome) {
+void JobDriver::end_job(JobEnd outcome) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
   stop_job();
   node_.remove_job(request_.job_id);

@@ -23,13 +23,15 @@
 
 namespace neroli {
 
+// The outcome of a job, the error of a failed one, or its need for a larger node.
+using JobEnd = std::variant<SearchOutcome, std::string, MemoryShortage>;
+
 // Takes one job through as many attempts as it needs. It starts alone, invites the machines of its
 // share when the frontier outgrows this one, requests snapshots, traces the solution, and after a
 // failure plans the replay of what was lost.
 class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
  public:
-  // Receives the outcome, or the error of a failed job. It may destroy the driver.
-  using EndHandler = std::function<void(std::variant<SearchOutcome, std::string>)>;
+  using EndHandler = std::function<void(JobEnd)>;  // It may destroy the driver.
 
   JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
             EndHandler handle_end);
@@ -38,8 +40,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // No callback has an effect afterwards.
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
-  // Returns true if the search has failed because its forced representation needs more memory.
-  [[nodiscard]] bool is_unrepresentable() const { return is_unrepresentable_; }
   // Returns true if the search has run on a share of machines, or has other members.
   [[nodiscard]] bool has_used_share() const {
     return state_.members_size() > 1 || state_.share_size() > 0;
@@ -89,20 +89,14 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void begin_attempt(bool is_recovery);
   void end_attempt();
   void plan_resumption(MemberSelection selection);
-  // Excludes the nodes with unreadable disks only while another node can do their work. Returns
-  // true if the invitation is therefore repeated.
-  bool update_disk_exclusion(const RecoveryInput& input);
-  // Returns true if another node should drive, or none can.
-  bool declines_to_drive(const RecoveryInput& input, std::size_t unreachable_count);
-  // Returns true if a node with more memory can have chosen the representation, and the invitation
-  // must therefore be repeated.
-  bool raise_node_capacity(const InviteReplies& replies);
-  // Returns true if a selected member cannot hold the matrices of the newest state, and the job is
-  // therefore handed over or waits, or the invitation is repeated.
-  bool reject_small_members(const RecoveryInput& input);
-  // For a driver that cannot hold the matrices. Returns false once `auto` should fall back. A job
-  // that forces them ends as unrepresentable, which lets RunningJob pass it on, wait or fail.
-  bool wait_for_larger_node(const RecoveryInput& input, bool is_larger_node_stopping);
+  [[nodiscard]] RecoverySituation describe_situation(const RecoveryInput& input);
+  // Performs any decision but kRun.
+  void apply_decision(RecoveryDecision decision, const RecoverySituation& situation);
+  // Returns true if the replies change the terms of the invitation, which must then be repeated.
+  bool update_invitation_terms(const RecoveryInput& input);
+  // Ends the attempt at once if this node is between two rounds, and has all ranges.
+  bool suspend_alone();
+  void save_search();
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
@@ -124,15 +118,14 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void handle_representation_error(const RepresentationError& error);
   void restart_search();
   void start_trace();
-  void apply_response(const FailureResponse& response);
-  void request_driver_change(bool is_planned);
+  void request_driver_change();
   void recover_from_failure(const wire::Failure& failure);
   void wait_for_stable_nodes(std::size_t live_count, TimePoint deadline);
   void restart_attempt(const std::string& reason);
   void schedule_recovery(Duration delay);
   void complete_if_ready();
   void fail_job(std::string error);
-  void end_job(std::variant<SearchOutcome, std::string> outcome);
+  void end_job(JobEnd outcome);
 
   SearchNode& node_;
   Environment& environment_;
@@ -158,13 +151,14 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   bool is_waiting_for_storage_ = false;
   bool excludes_unreadable_disks_ = false;  // In the next attempt only.
   bool is_waiting_for_tables_ = false;
-  bool is_unrepresentable_ = false;
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
   std::set<NodeId> leaving_ids_;               // Since the last replay.
   bool is_every_node_leaving_ = false;
+  bool must_save_search_ = false;  // This node stops, and has the only snapshot in its memory.
   std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.
-  std::optional<TimePoint> fallback_time_;      // When `auto` stops waiting for a larger node.
+  std::optional<TimePoint> memory_wait_start_time_;
+  std::uint64_t known_epoch_ = 0;  // Of the last round.
   std::unique_ptr<Timer> timer_;
 };
 

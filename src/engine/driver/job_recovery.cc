@@ -18,6 +18,9 @@ namespace {
 constexpr int kMinBurstMemberCount = 16;
 constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
 constexpr Duration kMaxFallbackDelay = std::chrono::seconds(60);
+// A driver that has asked for a successor asks again after this time.
+constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
+constexpr Duration kStorageRetryDelay = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -35,7 +38,8 @@ void JobDriver::recover_from_failure(const wire::Failure& failure) {
   if (is_corruption(failure)) record_probe("engine.recover_from_corruption");
   exclusions_.record_failure(failure);
   const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
-  apply_response(response);
+  if (response.requests_driver_change) request_driver_change();
+  schedule_recovery(response.retry_delay);
 
   const TimePoint now = environment_.clock->get_time();
   const bool is_burst = is_link_failure(failure) && state_.members_size() >= kMinBurstMemberCount &&
@@ -54,31 +58,13 @@ void JobDriver::wait_for_stable_nodes(std::size_t live_count, TimePoint deadline
   });
 }
 
-void JobDriver::apply_response(const FailureResponse& response) {
-  if (!response.error.empty()) {
-    attempt_->has_failed = true;
-    timer_ =
-        environment_.clock->start_timer({}, [this, error = response.error] { fail_job(error); });
-    return;
-  }
-  if (response.requests_driver_change || response.hands_over)
-    request_driver_change(/*is_planned=*/response.hands_over);
-  if (!response.waiting_reason.empty()) {
-    waiting_reason_ = response.waiting_reason;
-    is_waiting_for_storage_ = true;
-    release_share();
-    host_.release_slot(request_.job_id);
-  }
-  schedule_recovery(response.retry_delay);
-}
-
 void JobDriver::restart_attempt(const std::string& reason) {
   handle_failure(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
                                 environment_.node_id, reason));
 }
 
-void JobDriver::request_driver_change(bool is_planned) {
-  host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id, is_planned);
+void JobDriver::request_driver_change() {
+  host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id);
 }
 
 void JobDriver::schedule_recovery(Duration delay) {
@@ -91,21 +77,33 @@ void JobDriver::request_handover() {
   if (attempt_) attempt_->directives.set_requests_suspension(true);
 }
 
+bool JobDriver::suspend_alone() {
+  if (attempt_->has_failed || !attempt_->member->keep_suspended_snapshot()) return false;
+  record_probe("engine.suspend_alone");
+  state_.set_suspension(wire::SUSPENSION_COMPLETE);
+  schedule_recovery({});
+  return true;
+}
+
 bool JobDriver::handle_leave(NodeId node_id) {
+  const bool is_own_stop = node_id == environment_.node_id;
+  if (!attempt_ || is_every_node_leaving_) return is_own_stop && attempt_ && must_save_search_;
+  const bool is_in_rounds = attempt_->stall_detector && !attempt_->is_replaying;
+  // A search that has never asked for a share is cheap to repeat.
+  const bool is_small = !has_used_share() && !share_.has_demand();
+  must_save_search_ |= is_own_stop && !is_small && is_in_rounds && state_.width() <= 1 &&
+                       tuning_.solo_snapshot_interval != Duration::max();
   leaving_ids_.insert(node_id);
   const auto can_drive_on = [this](NodeId other_id) {
     return other_id < environment_.get_node_count() && !leaving_ids_.contains(other_id);
   };
-  if (!attempt_ || is_every_node_leaving_ ||
+  if (!(is_own_stop && must_save_search_) &&
       std::ranges::none_of(list_reachable_nodes(), can_drive_on))
     return false;
-  if (attempt_->stall_detector && !attempt_->is_replaying && !attempt_->may_need_draining_nodes) {
-    // A search that has never had a share is cheap to repeat.
-    const bool is_small = state_.members_size() == 1 && state_.share_size() == 0 &&
-                          (!share_.get_share() || attempt_->continue_on_share);
+  if (is_in_rounds && !attempt_->may_need_draining_nodes) {
     const bool is_member = std::ranges::count(list_member_node_ids(state_), node_id) > 0 ||
                            attempt_->selector->has_added_member(node_id);
-    if ((is_small && node_id == environment_.node_id) || !is_member) {
+    if ((is_small && is_own_stop) || !is_member) {
       leaving_ids_.erase(node_id);
       // The node can have accepted an invitation before it began to stop.
       return !is_member && attempt_->selector->has_pending_invitation();
@@ -115,145 +113,150 @@ bool JobDriver::handle_leave(NodeId node_id) {
   // A handover does not wait for a share.
   if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
     waiting_reason_.clear();
-    action();
+    if (attempt_->may_need_draining_nodes || !suspend_alone()) action();
   }
   return waiting_reason_.empty();
 }
 
-bool JobDriver::update_disk_exclusion(const RecoveryInput& input) {
-  const auto is_unreadable = [](const auto& entry) { return entry.second.is_disk_unreadable(); };
-  const std::uint64_t min_capacity_bytes = find_newest_state(input).min_capacity_bytes();
-  const auto can_do_work = [&](const auto& entry) {
-    const auto& [node_id, reply] = entry;
-    return !reply.is_disk_unreadable() && !reply.is_leaving() &&
-           reply.capacity_bytes() >= min_capacity_bytes &&
-           node_id < environment_.get_node_count() && host_.is_node_ready(node_id);
-  };
-  const bool excludes = std::ranges::any_of(input.replies, is_unreadable) &&
-                        std::ranges::any_of(input.replies, can_do_work);
-  if (excludes == attempt_->member->get_invite().excludes_unreadable_disks()) return false;
-  if (excludes) record_probe("engine.unreadable_disk");
-  excludes_unreadable_disks_ = excludes;
-  schedule_recovery({});
-  return true;
-}
-
-bool JobDriver::declines_to_drive(const RecoveryInput& input, std::size_t unreachable_count) {
-  const wire::InviteReply& own_reply = input.replies.at(environment_.node_id);
-  const bool hands_over =
-      has_successor(input.replies, environment_.node_id, environment_.get_node_count());
-  is_every_node_leaving_ = own_reply.is_stopping() && !hands_over;
-  attempt_->is_driver_irreplaceable = own_reply.is_leaving() && !hands_over;
-  if (own_reply.has_storage_failure()) {
-    std::set<NodeId> unready_ids;
-    for (const auto& [node_id, reply] : input.replies) {
-      if (node_id != environment_.node_id && !host_.is_node_ready(node_id))
-        unready_ids.insert(node_id);
-    }
-    // The node keeps these times, because each retry can change the driver.
-    const TimePoint now = environment_.clock->get_time();
-    auto& start_time = node_.get_counters(request_.job_id)->storage_failures.first_decline_time;
-    start_time = start_time.value_or(now);
-    apply_response(respond_to_storage_failure(input.replies, node_.get_resources(), unready_ids,
-                                              node_.get_absence_times(), now - *start_time));
-  } else if (hands_over) {
-    apply_response({.retry_delay = kDriverChangeDelay, .hands_over = true});
-  } else if (is_driver_cut_off(input.members.size() - input.draining_node_count,
-                               unreachable_count)) {
-    request_driver_change(/*is_planned=*/false);
+RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
+  const wire::SearchState& state = find_newest_state(input);
+  const TimePoint now = environment_.clock->get_time();
+  // The node keeps this time, because each retry can change the driver.
+  const StorageFailures& storage = node_.get_counters(request_.job_id)->storage_failures;
+  RecoverySituation situation{
+      .nodes = host_.list_node_conditions(),
+      .driver_id = environment_.node_id,
+      .min_capacity_bytes = state.min_capacity_bytes(),
+      .memory_error =
+          "no node has the memory for the bit matrices of this search; raise --memory, "
+          "or submit the puzzle with representation=auto",
+      .memory_wait_time = now - memory_wait_start_time_.value_or(now),
+      .storage_wait_time = now - storage.first_decline_time.value_or(now)};
+  if (request_.options.representation == RepresentationKind::kAuto) {
+    situation.fallback_delay = std::min<Duration>(
+        std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),
+        kMaxFallbackDelay);
   }
-  return attempt_->has_failed;
-}
-
-bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
-  if (request_.earlier_driver_count == 0) return false;
-  // `auto` must fall back to positions, rather than wait for a node that cannot spill.
-  const bool can_fall_back = request_.options.representation == RepresentationKind::kAuto;
-  for (const auto& [node_id, reply] : replies) {
-    if (can_fall_back && reply.storage_failure_count() > 0) continue;
-    if (host_.is_node_ready(node_id))
-      max_node_capacity_bytes_ = std::max(max_node_capacity_bytes_, reply.capacity_bytes());
+  for (NodeCondition& node : situation.nodes) node.is_reachable = false;
+  for (const auto& [node_id, time] : node_.get_absence_times())
+    situation.nodes.at(node_id).absence_time = time;
+  for (const auto& [node_id, reply] : input.replies) {
+    if (node_id >= situation.nodes.size()) continue;
+    NodeCondition& node = situation.nodes[node_id];
+    node.capacity_bytes = reply.capacity_bytes();
+    node.is_reachable = true;
+    node.is_leaving = reply.is_leaving();
+    node.is_stopping = reply.is_stopping();
+    if (!reply.has_storage_failure()) continue;
+    node.storage_fault = {reply.storage_failure().detail(), is_read_error(reply.storage_failure()),
+                          reply.storage_failure_count() > 1};
   }
-  return max_node_capacity_bytes_ > attempt_->member->get_invite().driver_capacity_bytes();
+  return situation;
 }
 
-bool JobDriver::reject_small_members(const RecoveryInput& input) {
+void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituation& situation) {
+  const TimePoint now = environment_.clock->get_time();
+  if (situation.nodes[situation.driver_id].storage_fault) {
+    node_.get_counters(request_.job_id)->storage_failures.first_decline_time =
+        now - situation.storage_wait_time;
+  }
+  if (decision.action == RecoveryAction::kHandOver) {
+    host_.hand_over_job(request_.job_id, std::move(decision.successor_ids), nullptr);
+    return schedule_recovery(kDriverChangeDelay);
+  }
+  if (decision.action == RecoveryAction::kFail) return fail_job(std::move(decision.message));
+  if (decision.action == RecoveryAction::kWaitForLargerNode) {
+    // Unlike end_job, this keeps the log, from which a larger node resumes.
+    stop_job();
+    return handle_end_(MemoryShortage{situation.min_capacity_bytes, situation.memory_error});
+  }
+  const bool awaits_restart = decision.action == RecoveryAction::kWaitForRestart;
+  if (awaits_restart) {
+    record_probe("engine.wait_for_larger_node");
+    memory_wait_start_time_ = now - situation.memory_wait_time;
+    max_node_capacity_bytes_ = 0;
+  } else {
+    record_probe("engine.wait_for_capacity");
+  }
+  // A stopping node does not wait for a job that has a waiting_reason.
+  waiting_reason_ = std::move(decision.message);
+  is_waiting_for_storage_ = true;
+  release_share();
+  host_.release_slot(request_.job_id);
+  schedule_recovery(awaits_restart ? tuning_.silence_timeout / 4 : kStorageRetryDelay);
+}
+
+bool JobDriver::update_invitation_terms(const RecoveryInput& input) {
+  const wire::Invite& invite = attempt_->member->get_invite();
   const std::uint64_t min_capacity_bytes = find_newest_state(input).min_capacity_bytes();
   const auto is_too_small = [&](NodeId node_id) {
     return input.replies.at(node_id).capacity_bytes() < min_capacity_bytes;
   };
-  if (!is_too_small(environment_.node_id)) {
-    const auto members =
-        std::span(input.members).first(input.members.size() - input.draining_node_count);
-    if (std::ranges::none_of(members, is_too_small, &wire::MemberId::node_id)) return false;
-    state_.set_min_capacity_bytes(min_capacity_bytes);
-    schedule_recovery({});
-    return true;
-  }
-  bool has_large_node = false;
-  bool has_stopping_large_node = false;
+  // `auto` must fall back to positions, rather than wait for a node that cannot spill.
+  const bool can_fall_back = request_.options.representation == RepresentationKind::kAuto;
+  bool has_unreadable_disk = false;
+  bool has_able_node = false;
+  if (is_too_small(environment_.node_id)) max_node_capacity_bytes_ = 0;
   for (const auto& [node_id, reply] : input.replies) {
-    if (is_too_small(node_id) || !host_.is_node_ready(node_id)) continue;
-    if (!reply.is_leaving()) {
-      apply_response({.retry_delay = kDriverChangeDelay, .hands_over = true});
-      return true;
-    }
-    (reply.is_stopping() ? has_stopping_large_node : has_large_node) = true;
+    has_unreadable_disk |= reply.is_disk_unreadable();
+    if (!host_.is_node_ready(node_id)) continue;
+    has_able_node |= !reply.is_disk_unreadable() && !reply.is_leaving() && !is_too_small(node_id);
+    // A node with more memory can have chosen the representation.
+    if (request_.earlier_driver_count > 0 && !(can_fall_back && reply.storage_failure_count() > 0))
+      max_node_capacity_bytes_ = std::max(max_node_capacity_bytes_, reply.capacity_bytes());
   }
-  // A large node that leaves for a fault gets the job if the other nodes fail too.
-  if (has_large_node) return false;
-  // A stopping node first sends its runs. The step after that replay fails on this node.
-  if (has_stopping_large_node && !input.replies.at(environment_.node_id).has_storage_failure())
-    return false;
-  return wait_for_larger_node(input, has_stopping_large_node);
+  const auto members =
+      std::span(input.members).first(input.members.size() - input.draining_node_count);
+  const bool has_small_member =
+      !is_too_small(environment_.node_id) &&
+      std::ranges::any_of(members, is_too_small, &wire::MemberId::node_id);
+  if (has_small_member) state_.set_min_capacity_bytes(min_capacity_bytes);
+  // A node with an unreadable disk leaves only while another one can do its work.
+  const bool excludes = has_unreadable_disk && has_able_node;
+  if (excludes) record_probe("engine.unreadable_disk");
+  const bool has_changed = has_small_member || excludes != invite.excludes_unreadable_disks() ||
+                           max_node_capacity_bytes_ > invite.driver_capacity_bytes();
+  excludes_unreadable_disks_ = has_changed && excludes;
+  return has_changed;
 }
 
-bool JobDriver::wait_for_larger_node(const RecoveryInput& input, bool is_larger_node_stopping) {
-  max_node_capacity_bytes_ = 0;
-  if (request_.options.representation == RepresentationKind::kAuto) {
-    const std::chrono::microseconds search_time(
-        get_sum(find_newest_state(input).counters(), kElapsedMicrosecondCounter));
-    const TimePoint now = environment_.clock->get_time();
-    fallback_time_ =
-        fallback_time_.value_or(now + std::min<Duration>(search_time, kMaxFallbackDelay));
-    if (environment_.get_node_count() == 1 || now >= *fallback_time_) return false;
-  } else if (!is_larger_node_stopping) {
-    // Unlike end_job, this keeps the log, from which a larger node resumes.
-    is_unrepresentable_ = true;
-    stop_job();
-    handle_end_(
-        "no node has the memory for the bit matrices of this search; raise --memory, or submit "
-        "the puzzle with representation=auto");
-    return true;
-  }
-  // A stopping node does not wait for a job that has a waiting_reason.
-  apply_response({.retry_delay = tuning_.silence_timeout / 4,
-                  .waiting_reason = "its matrices need more memory than its driver has, and it "
-                                    "waits for a larger node"});
-  return true;
+// The next process of this node resumes from the snapshot, and repeats no work.
+void JobDriver::save_search() {
+  record_probe("engine.save_search");
+  attempt_->has_failed = true;
+  node_.get_job(request_.job_id)->log->save_kept_snapshot([weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->must_save_search_ = false;
+  });
 }
 
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
                            selection.draining_nodes.end());
-  RecoveryInput input{
-      .replies = std::move(selection.replies),
-      .members = std::move(selection.members),
-      .draining_node_count = selection.draining_nodes.size(),
-      .known_counters = state_.counters(),
-      .earlier_driver_count = request_.earlier_driver_count -
-                              std::min(request_.idle_driver_count, request_.earlier_driver_count),
-      .has_started = state_.members_size() > 0,
-      .job_digest = compute_job_digest(attempt_->member->get_invite()),
-      .representation_kind = static_cast<std::uint32_t>(representation_),
-      .is_solution_known = !solution_keys_.empty(),
-      .has_machines = share_.get_share() && !share_.is_share_empty(),
-      .first_rejected_step = failure_policy_.get_first_rejected_step()};
-  if (update_disk_exclusion(input) || reject_small_members(input) ||
-      declines_to_drive(input, selection.unreachable_ids.size()))
-    return;
-  if (raise_node_capacity(input.replies)) return schedule_recovery({});
+  RecoveryInput input{.replies = std::move(selection.replies),
+                      .members = std::move(selection.members),
+                      .draining_node_count = selection.draining_nodes.size(),
+                      .known_counters = state_.counters(),
+                      .has_started = state_.members_size() > 0,
+                      .known_epoch = known_epoch_,
+                      .job_digest = compute_job_digest(attempt_->member->get_invite()),
+                      .representation_kind = static_cast<std::uint32_t>(representation_),
+                      .is_solution_known = !solution_keys_.empty(),
+                      .has_machines = share_.get_share() && !share_.is_share_empty(),
+                      .first_rejected_step = failure_policy_.get_first_rejected_step()};
+  if (update_invitation_terms(input)) return schedule_recovery({});
+  const RecoverySituation situation = describe_situation(input);
+  RecoveryDecision decision = decide_recovery(situation);
+  const NodeCondition& own_status = situation.nodes[situation.driver_id];
+  const bool has_successor = decision.action == RecoveryAction::kHandOver;
+  is_every_node_leaving_ = own_status.is_stopping && !has_successor;
+  attempt_->is_driver_irreplaceable = own_status.is_leaving && !has_successor;
+  if (is_every_node_leaving_ && must_save_search_) return save_search();
+  if (decision.action != RecoveryAction::kRun)
+    return apply_decision(std::move(decision), situation);
+  if (is_driver_cut_off(input.members.size() - input.draining_node_count,
+                        selection.unreachable_ids.size()))
+    request_driver_change();
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {

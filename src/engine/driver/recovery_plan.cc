@@ -109,30 +109,6 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
     request_checkpoint(state);
 }
 
-void raise_counter(SumList& counters, int index, std::uint64_t min_count) {
-  const std::uint64_t count = get_sum(counters, index);
-  if (count < min_count) add_sum(counters, index, min_count - count);
-}
-
-// Returns the number of changes of driver that neither a recovery nor a handover accounts for.
-std::uint64_t count_unrecorded_drivers(const SumList& counters,
-                                       std::uint64_t earlier_driver_count) {
-  const std::uint64_t recorded_count =
-      get_sum(counters, kRecoveryCounter) + get_sum(counters, kDriverHandoverCounter);
-  return earlier_driver_count - std::min(earlier_driver_count, recorded_count);
-}
-
-void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
-  // The counters are not synced, but the count of drivers is.
-  add_sum(counters, kRecoveryCounter,
-          std::max<std::uint64_t>(1, count_unrecorded_drivers(counters, earlier_driver_count)));
-}
-
-void count_handover(SumList& counters, std::uint32_t earlier_driver_count) {
-  if (const std::uint64_t count = count_unrecorded_drivers(counters, earlier_driver_count))
-    add_sum(counters, kDriverHandoverCounter, count);
-}
-
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
@@ -159,13 +135,13 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
       input.replies, input.known_counters,
       estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
                           : 0);
-  plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
+  // A suspended snapshot on a disk can have been resumed before.
+  plan.is_handover =
+      !replays && state.suspension() >= wire::SUSPENSION_BARRIER &&
+      state.epoch() >= input.known_epoch &&
+      get_sum(plan.counters, kExpandedCounter) == get_sum(state.counters(), kExpandedCounter);
   plan.is_recovery = !plan.is_handover;
-  if (plan.is_handover) {
-    count_handover(plan.counters, input.earlier_driver_count);
-  } else {
-    count_recovery(plan.counters, input.earlier_driver_count);
-  }
+  if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
 
   plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
   // While failures recur, the next one comes before a restarted node could get ranges. Among few
@@ -231,9 +207,8 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     }
     record_probe("engine.skip_unrecoverable_state");
   }
-  plan.is_recovery = input.earlier_driver_count > 0 || input.has_started ||
-                     get_sum(plan.counters, kExpandedCounter) > 0;
-  if (plan.is_recovery) count_recovery(plan.counters, input.earlier_driver_count);
+  plan.is_recovery = input.has_started || get_sum(plan.counters, kExpandedCounter) > 0;
+  if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
   return plan;
 }
 
@@ -243,9 +218,7 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters, d
   };
   // The totals with the most expansions can be an earlier driver's, which has fewer recoveries.
   std::uint64_t recovery_count = get_sum(known_counters, kRecoveryCounter);
-  std::uint64_t handover_count = get_sum(known_counters, kDriverHandoverCounter);
   const auto keep_newer = [&](const SumList& counters) {
-    handover_count = std::max(handover_count, get_sum(counters, kDriverHandoverCounter));
     recovery_count = std::max(recovery_count, get_sum(counters, kRecoveryCounter));
     if (get_expanded_count(counters) > get_expanded_count(known_counters))
       known_counters = counters;
@@ -258,8 +231,8 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters, d
     logged_count = std::max(logged_count, reply.logged_expanded_count());
     recovery_count = std::max(recovery_count, reply.logged_recovery_count());
   }
-  raise_counter(known_counters, kRecoveryCounter, recovery_count);
-  raise_counter(known_counters, kDriverHandoverCounter, handover_count);
+  add_sum(known_counters, kRecoveryCounter,
+          recovery_count - get_sum(known_counters, kRecoveryCounter));
 
   // The report of a node with older totals is already part of the newest ones.
   const std::uint64_t expanded_count = get_expanded_count(known_counters);

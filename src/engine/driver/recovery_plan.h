@@ -17,9 +17,9 @@ struct RecoveryInput {
   std::vector<wire::MemberId> members;  // By slot.
   std::size_t draining_node_count = 0;  // The last members only hand their entries over.
   SumList known_counters = {};
-  std::uint32_t earlier_driver_count = 0;  // Without those that have not searched the job.
-  bool has_started = true;                 // This driver has started or resumed the search before.
-  std::uint64_t job_digest = 0;  // An imported job can have the ID of one with another puzzle.
+  bool has_started = true;        // This driver has started or resumed the search before.
+  std::uint64_t known_epoch = 0;  // Of the last round that this driver has ended.
+  std::uint64_t job_digest = 0;   // An imported job can have the ID of one with another puzzle.
   std::uint32_t representation_kind = 0;
   bool is_solution_known = false;
   bool has_machines = false;  // The driver has a share that is not empty.
@@ -31,7 +31,7 @@ struct RecoveryPlan {
   std::optional<wire::Join> join;  // Absent if the search must start at depth 0.
   SumList counters;          // They include the aborted work, and this recovery if `is_recovery`.
   bool is_handover = false;  // The last attempt was suspended, and nothing is lost.
-  bool is_recovery = true;   // False for a handover, and for the first start of the search.
+  bool is_recovery = true;   // False for a handover, and if no node knows of earlier work.
   std::uint64_t epoch = 0;
   double replayed_share = 0;  // Of the work so far.
   // How long the return of the missing nodes is worth waiting for.

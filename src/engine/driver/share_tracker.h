@@ -29,6 +29,7 @@ class ShareTracker {
   bool clear_demand();
   void set_share(MachineShare share) { share_ = std::move(share); }
 
+  [[nodiscard]] bool has_demand() const { return demand_.has_value(); }
   // Absent until the coordinator has answered.
   [[nodiscard]] const std::optional<MachineShare>& get_share() const { return share_; }
   [[nodiscard]] bool is_share_empty() const { return share_ && share_->machine_ids.empty(); }

@@ -103,7 +103,13 @@ void SearchLog::save_entry(LogEntry entry, bool may_defer) {
   for (const EntryPointer& deferred : std::exchange(deferred_entries_, {})) write_entry(deferred);
 }
 
-void SearchLog::write_entry(const EntryPointer& entry) {
+void SearchLog::save_kept_snapshot(std::function<void()> completion) {
+  if (kept_snapshots_.empty()) return sync_files(std::move(completion));
+  for (const EntryPointer& deferred : std::exchange(deferred_entries_, {})) write_entry(deferred);
+  write_entry(kept_snapshots_.back(), completion);
+}
+
+void SearchLog::write_entry(const EntryPointer& entry, const std::function<void()>& completion) {
   const EntryKey key = get_entry_key(entry->header);
   if (!is_snapshot(*entry)) {
     if (!trace_file_) trace_file_ = create_file();
@@ -112,13 +118,15 @@ void SearchLog::write_entry(const EntryPointer& entry) {
     return;
   }
   const auto finish_snapshot =
-      [this, self = shared_from_this(), key, is_routine = !entry->header.is_checkpoint(),
+      [this, self = shared_from_this(), key, completion,
+       is_routine = !entry->header.is_checkpoint(),
        start_time = environment_.clock->get_time()](const std::optional<LogEntry>& written) {
         if (is_routine) is_saving_snapshot_ = false;
         has_new_snapshot_ = true;
         add_sum(counters_->pending, kSaveMicrosecondCounter,
                 (environment_.clock->get_time() - start_time) / std::chrono::microseconds(1));
         finish_save(key, written);
+        completion();
       };
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())

@@ -34,6 +34,10 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // entry stays in memory until the next write, so that small jobs create no file.
   void save_entry(LogEntry entry, bool may_defer = false);
 
+  // Writes the last kept snapshot for a later process. Runs `completion` once it is durable or
+  // lost.
+  void save_kept_snapshot(std::function<void()> completion);
+
   // Returns the writer for the routed runs of one round. The entry exists once finish_output has
   // written it.
   std::shared_ptr<EntryWriter> begin_output();
@@ -92,7 +96,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void add_entry(LogEntry entry);
   std::shared_ptr<SegmentFile> create_file();
   std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
-  void write_entry(const EntryPointer& entry);
+  void write_entry(const EntryPointer& entry, const std::function<void()>& completion = [] {});
   void finish_save(const EntryKey& key, std::optional<LogEntry> written);
   void sync_files(std::function<void()> completion);
   void maintain_files();

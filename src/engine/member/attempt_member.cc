@@ -62,6 +62,16 @@ void AttemptMember::resume() {
   run_and_advance([&] { phase_ = Phase::kReady; });
 }
 
+bool AttemptMember::keep_suspended_snapshot() {
+  if (!table_ || (phase_ != Phase::kReady && phase_ != Phase::kPaused) || running_work_count_ > 0 ||
+      table_->get_state().width() > 1 || table_->get_grid().get_width() > 1)
+    return false;
+  LogEntry snapshot = table_->create_snapshot().value();
+  snapshot.header.mutable_state()->set_suspension(wire::SUSPENSION_COMPLETE);
+  log_.keep_snapshot(std::move(snapshot));
+  return true;
+}
+
 void AttemptMember::unpin_representations() {
   if (!table_ || running_work_count_ > 0) return;
   table_->clear_steppers();
@@ -91,7 +101,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   round_ = nullptr;
   if (is_link_failure(failure) && failure.reporter_id() == node_.node_id &&
       failure.suspect_id() == driver_id_ && driver_id_ != node_.node_id) {
-    host_.replace_driver(job_->job_id, driver_id_, invite_.attempt_id(), /*is_planned=*/false);
+    host_.replace_driver(job_->job_id, driver_id_, invite_.attempt_id());
   }
   if (observer_ != nullptr) observer_->handle_failure(failure);
 }

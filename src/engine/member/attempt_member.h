@@ -70,6 +70,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Ignores a repeated `join`.
   void accept_join(wire::Join join);
   void resume();
+  // Keeps a snapshot from which another attempt resumes as after a handover. Returns false unless
+  // this member is between two rounds, and has all ranges. It must then run no further round.
+  bool keep_suspended_snapshot();
   // Makes the representations evictable until the next task. Has no effect while a task runs.
   void unpin_representations();
 

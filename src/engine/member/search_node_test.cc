@@ -23,7 +23,7 @@ struct TestNode : MemberHost {
       : gatherer(create_gatherer(environment)), node(environment, *gatherer, *this, {}) {}
 
   void replace_driver(const std::string& /*job_id*/, NodeId /*driver_id*/,
-                      std::uint64_t /*attempt_id*/, bool /*is_planned*/) override {}
+                      std::uint64_t /*attempt_id*/) override {}
   bool is_job_ended(const std::string& /*job_id*/) override { return false; }
 
   std::unique_ptr<Gatherer> gatherer;

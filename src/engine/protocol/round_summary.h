@@ -36,7 +36,6 @@ enum Counter : std::uint8_t {
   kCopiedCheckpointCounter,    // Members whose part of the pending checkpoint has a second copy.
   kCachedExpansionCounter,     // The part of kExpandedCounter that a StepCache holds.
   kSearchMicrosecondCounter,   // kElapsedMicrosecondCounter without the waits; see SearchTime.
-  kDriverHandoverCounter,      // The changes of driver that kRecoveryCounter need not include.
 };
 
 // An absent element reads as zero.

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// Why a node cannot store its part of a search.
+struct StorageFault {
+  std::string detail;
+  bool is_read_error = false;
+  bool is_repeated = false;  // Without progress of the search in between.
+};
+
+// What the driver of a job knows about one node.
+struct NodeCondition {
+  std::uint64_t capacity_bytes = UINT64_MAX;  // Of its MemoryAccountant; the default is unknown.
+  bool is_reachable = false;
+  bool is_ready = false;     // It can store records.
+  bool is_leaving = false;   // It should take no work, as after a retirement.
+  bool is_stopping = false;  // Its process is about to end.
+  std::optional<StorageFault> storage_fault = std::nullopt;
+  Duration absence_time{};  // For which it has been down or unready.
+};
+
+struct RecoverySituation {
+  std::vector<NodeCondition> nodes;  // By node ID. Workers cannot drive, and are omitted.
+  NodeId driver_id = 0;
+  std::uint64_t min_capacity_bytes = 0;  // For the job's tables or analysis.
+  std::string memory_error = {};         // If no node has that much.
+  // If set, the job can continue with less memory, and waits at most this long for a larger node.
+  std::optional<Duration> fallback_delay = std::nullopt;
+  // The history: how long the job has waited for a larger node, and for a working disk.
+  Duration memory_wait_time{};
+  Duration storage_wait_time{};
+};
+
+enum class RecoveryAction : std::uint8_t {
+  kRun,
+  kHandOver,
+  kWaitForStorage,
+  kWaitForRestart,     // Of a larger node. The wait is short, so the search stays started.
+  kWaitForLargerNode,  // The job holds no resources meanwhile.
+  kFail,
+};
+
+struct RecoveryDecision {
+  RecoveryAction action = RecoveryAction::kRun;
+  std::string message = {};                // The reason of a wait, or the error.
+  std::vector<NodeId> successor_ids = {};  // With kHandOver: the nodes that are fittest.
+};
+
+// Decides how a job continues on its driver. The fittest node drives. Fitness is, in this order:
+// being able to run the job, having min_capacity_bytes, not stopping, and not leaving. If that node
+// is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
+// Performs no I/O and reads no clock.
+RecoveryDecision decide_recovery(const RecoverySituation& situation);
+
+}  // namespace neroli
