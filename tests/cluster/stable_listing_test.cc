@@ -330,6 +330,16 @@ void start_keyed_submission(TestCluster& cluster, NodeId node, std::vector<Job>&
                                         });
 }
 
+// Drops each message with a record of the puzzle "held", except to its sender if `spares_sender`.
+// Claim records have no puzzle.
+void drop_job_records(TestCluster& cluster, bool spares_sender) {
+  cluster.simulator.get_network().set_message_hook([=](const simulation::Message& message) {
+    const bool is_dropped = message.payload.find("held") != std::string::npos &&
+                            !(spares_sender && message.sender == message.receiver);
+    return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
+  });
+}
+
 void expect_one_submission_time(TestCluster& cluster, const std::vector<Job>& jobs) {
   cluster.simulator.run_for(10s);
   const Job final_job = get_value(cluster.get_job(0, jobs.at(0).id));
@@ -341,10 +351,7 @@ TEST(StableListingTest, SubmissionTimeSurvivesARollingRestartWhileItsProposerIsC
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     TestCluster cluster(5, seed);
     // The record of node 0 reaches no other node, but its votes do.
-    cluster.simulator.get_network().set_message_hook([](const simulation::Message& message) {
-      const bool has_record = message.payload.find("held") != std::string::npos;
-      return simulation::MessageAction{.copy_count = has_record ? 0U : 1U};
-    });
+    drop_job_records(cluster, /*spares_sender=*/false);
     std::vector<Job> jobs;
     start_keyed_submission(cluster, 0, jobs);
     cluster.simulator.run_for(100ms);
@@ -397,25 +404,30 @@ TEST(StableListingTest, SubmissionTimeOfAnUnfinishedJobSurvivesACrashOfAllNodes)
 }
 
 // In each round, a random minority is down, the other nodes take the same submission, and all nodes
-// crash within its first milliseconds. The records that reach only some nodes stay there.
+// crash within its first milliseconds. In most rounds, only the accepting node stores the job.
 TEST(StableListingTest, SubmissionTimeSurvivesRepeatedCrashesOfAllNodesDuringItsClaims) {
+  const JobId id = compute_job_id({"name", "held", "key", {}});
   for (std::uint64_t seed = 1; seed <= 150; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     TestCluster cluster(3, seed);
     std::mt19937_64 random(seed);
     std::vector<Job> jobs;
+    std::set<std::int64_t> stored_times;
     NodeId absent_id = 2;
     for (int round = 0; round < 6; ++round) {
       const NodeId first_id = (absent_id + 1) % 3;
       const NodeId second_id = (absent_id + 2) % 3;
+      if (round == 0) cluster.simulator.crash_node(absent_id);
+      if (random() % 4 != 0) drop_job_records(cluster, /*spares_sender=*/true);
       start_keyed_submission(cluster, first_id, jobs);
       if (random() % 2 == 0) start_keyed_submission(cluster, second_id, jobs);
-      cluster.simulator.run_for((random() % 6000) * 1us);
-      cluster.simulator.get_network().partition_nodes({first_id});
-      cluster.simulator.run_for(10ms);
-      for (const NodeId node : {first_id, second_id}) cluster.simulator.crash_node(node);
-      if (round == 0) cluster.simulator.crash_node(absent_id);
-      cluster.simulator.get_network().heal_links();
+      cluster.simulator.run_for((random() % 30'000) * 1us);
+      for (const NodeId node : {first_id, second_id}) {
+        const auto record = cluster.get_store(node).read_record(id);
+        if (record && !is_claim_record(*record)) stored_times.insert(record->submitted_at_us);
+        cluster.simulator.crash_node(node);
+      }
+      cluster.simulator.get_network().set_message_hook(nullptr);
       absent_id = random() % 3;
       for (const NodeId offset : {1, 2}) cluster.simulator.start_node((absent_id + offset) % 3);
       cluster.wait_until_healthy();
@@ -423,7 +435,29 @@ TEST(StableListingTest, SubmissionTimeSurvivesRepeatedCrashesOfAllNodesDuringIts
     start_keyed_submission(cluster, (absent_id + 1) % 3, jobs);
     cluster.simulator.run_for(5s);
     cluster.simulator.start_node(absent_id);
+    EXPECT_LE(stored_times.size(), 1);
     expect_one_submission_time(cluster, jobs);
+  }
+}
+
+// The claim record of an earlier ballot can be on an absent node, so a later one must outrank it.
+TEST(StableListingTest, EachClaimAfterACrashOfAllNodesHasAHigherTerm) {
+  TestCluster cluster(3);
+  std::uint32_t previous_term = 0;
+  for (const NodeId proposer_id : {0, 1, 0}) {
+    // Node 2 receives the claim record, but not the job's record.
+    drop_job_records(cluster, /*spares_sender=*/false);
+    const JobSubmission submission{"name", "held", std::to_string(previous_term), {}};
+    cluster.get_service(proposer_id).submit_jobs({submission}, SIZE_MAX, [](const auto&) {});
+    cluster.simulator.run_for(500ms);
+    const StoredRecord claim = cluster.get_store(2).read_record(compute_job_id(submission)).value();
+    ASSERT_TRUE(is_claim_record(claim));
+    ASSERT_GT(claim.version.generation, previous_term);
+    previous_term = claim.version.generation;
+    cluster.simulator.get_network().set_message_hook(nullptr);
+    for (const NodeId node : {0, 1, 2}) cluster.simulator.crash_node(node);
+    for (const NodeId node : {0, 1, 2}) cluster.simulator.start_node(node);
+    cluster.wait_until_healthy();
   }
 }
 
