@@ -81,6 +81,7 @@ function showError(error) {
 }
 
 export function watchCluster(signal) {
+  signal.addEventListener("abort", () => getElement("cluster-error").replaceChildren());
   const options = { signal, timeoutMs: STATUS_TIMEOUT_MS };
   const update = async () => showCluster(await requestJson("v1/cluster", options));
   poll({ signal, intervalMs: STATUS_INTERVAL_MS, update, showError });

@@ -11,9 +11,9 @@ import { watchJob } from "./jobs/job_view.js";
 
 // `watch(signal, argument)` updates the view until `signal` aborts. `argument` is the pattern's group.
 const ROUTES = [
-  { pattern: /^#\/jobs\/([\w-]+)$/, viewId: "job-view", watch: watchJob },
-  { pattern: /^#\/table\??(.*)$/, viewId: "table-view", watch: watchJobTable },
-  { pattern: /^#\/cluster$/, viewId: "cluster-view" },
+  { pattern: /^#\/jobs\/([\w-]+)\/?$/, viewId: "job-view", watch: watchJob },
+  { pattern: /^#\/table\/?\??(.*)$/, viewId: "table-view", watch: watchJobTable },
+  { pattern: /^#\/cluster\/?$/, viewId: "cluster-view" },
   { pattern: /^/, viewId: "editor-view", watch: watchDesign },
 ];
 
@@ -63,7 +63,7 @@ handleClicks("forget-token", () => {
   forgetToken();
   location.reload();
 });
-window.addEventListener("unauthorized", () => restartSession("The node rejected the token."));
+window.addEventListener("unauthorized", ({ detail }) => restartSession(detail));
 window.addEventListener("hashchange", showRoute);
 
 guardDoubleClicks();

@@ -4,7 +4,7 @@ import os
 import signal
 
 from page_case import PageTest
-from support import run_tests
+from support import PARKING, run_tests
 
 
 class AccessTest(PageTest):
@@ -38,6 +38,33 @@ class AccessTest(PageTest):
             self.submit_text('start = "A."')
             browser.click_element("#forget-token")
             browser.find_visible("#token")
+
+    def test_token_that_another_tab_forgets_is_not_called_rejected(self):
+        browser = self.browser
+        browser.click_element("#forget-token")
+        self.remember_token(self.token)
+        browser.wait_for_text("#cluster-summary", " up")
+        with browser.open_other_tab(self.urls[0]):
+            browser.click_element("#forget-token")
+            browser.find_visible("#token")
+        browser.wait_for_text("#token-error", "Another tab has removed the token")
+
+    def test_banner_of_a_paused_node_ends_with_its_rejection_of_the_token(self):
+        self.browser.click_element("#forget-token")
+        self.browser.find_visible("#token")
+        self.addCleanup(self.signal_node, 0, signal.SIGCONT)
+        self.signal_node(0, signal.SIGSTOP)
+        self.enter_token("wrong")
+        self.browser.wait_for_text("#cluster-error", "does not respond")
+        self.signal_node(0, signal.SIGCONT)
+        self.browser.wait_for_text("#token-error", "rejected")
+        self.assertEqual(self.browser.get_text("#cluster-error"), "")
+
+    def test_link_can_end_with_a_slash(self):
+        [job_id] = self.submit_files(PARKING)
+        for view, fragment in (("job", f"jobs/{job_id}/"), ("cluster", "cluster/")):
+            self.browser.run_script("location.hash = arguments[0]", f"#/{fragment}")
+            self.browser.find_visible(f"#{view}-view")
 
     def test_banner_is_due_well_within_six_seconds(self):
         # Without a token the page runs no other timer, so these are the watcher's.

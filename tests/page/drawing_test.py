@@ -72,6 +72,25 @@ class DrawingTest(PageTest):
         self.assertEqual(browser.get_value("#goal-tool"), "")
         browser.wait_for_text("#preview-error", "Choose the target")
 
+    def test_axis_of_a_one_cell_car_is_chosen(self):
+        browser = self.browser
+        self.start_drawing(2, 4)
+        browser.select_option("#drawing-kind", "parking")
+        self.draw_stroke((0, 0), (0, 1))
+        self.draw_stroke((0, 2))
+        browser.select_option("#drawing-target", "A")
+        browser.wait_for_text("#preview-error", "Choose the axis of car B")
+        browser.select_option("#car-axes select", "vertical")
+        browser.wait_for_text("#preview-summary", "2 pieces")
+        browser.save_screenshot("axis")
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Optimal moves"], "2")
+        self.open_editor()
+        browser.click_element("#clear-drawing")
+        self.open_job(self.list_jobs()[0]["id"])
+        browser.click_element("#edit-job")
+        self.assertEqual(browser.get_value("#car-axes select"), "vertical")
+
     def test_goal_tool_is_explained_and_kept(self):
         self.start_drawing(2, 2)
         self.browser.select_option("#goal-tool", "_")

@@ -38,6 +38,24 @@ class OptionsTest(PageTest):
         [job] = self.list_jobs()
         self.assertEqual([job["max_seconds"], job["max_positions"]], [7, 7])
 
+    def test_errors_name_options_by_their_titles(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
+        browser.click_element("[name=solution_only]")
+        browser.click_element("#find-hardest-start")
+        browser.click_element("#submit-puzzle")
+        browser.wait_for_text("#editor-error", '"Stop at the solution" excludes "Find the hardest')
+        browser.click_element("[name=solution_only]")
+        browser.type_text("[name=max_positions]", "10")
+        self.solve_design("failed")
+        self.assertIn('"Position limit"=10', browser.get_text("#job-error"))
+
+    def test_time_left_is_unknown_after_the_estimated_end(self):
+        forecast = '"estimated_positions":4e10,"estimated_remaining_seconds":0'
+        self.rewrite_replies(r"jobs/\w+$", r'"estimated_positions".*?_seconds":[^,}]*', forecast)
+        self.start_long_search()
+        self.browser.wait_for_text("#progress-figures", "Time left, about\nunknown")
+
     def test_repeated_job_has_the_same_options(self):
         browser = self.browser
         browser.select_option("[name=representation]", "positions")

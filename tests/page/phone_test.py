@@ -54,6 +54,22 @@ class PhoneTest(PageTest):
         browser.click_element("#job-list a:not([aria-current])")
         self.assert_on_screen("#job-figures")
 
+    def test_words_of_the_details_are_not_broken(self):
+        self.open_job(*self.submit_files(HUARONG_DAO, "--analyze", "--tag", "t" * 100))
+        broken_words = self.browser.run_script(
+            """return [...document.querySelectorAll("#job-details :is(dt, dd)")].flatMap((item) =>
+              [...(item.firstChild.data ?? "").matchAll(/\\b\\w{1,20}\\b/g)].filter((word) => {
+                const range = new Range();
+                range.setStart(item.firstChild, word.index);
+                range.setEnd(item.firstChild, word.index + word[0].length);
+                return range.getClientRects().length > 1;
+              }),
+            );"""
+        )
+        self.assertEqual(broken_words, [])
+        self.browser.run_script("document.querySelector('#job-details').scrollIntoView()")
+        self.browser.save_screenshot("phone-details")
+
     def assert_reply_keeps_pressed_button(self, url_part, is_failure=False):
         browser = self.browser
         browser.click_element("#find-hardest-start")

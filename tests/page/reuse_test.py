@@ -66,6 +66,12 @@ class ReuseTest(PageTest):
         browser.click_element("#solve-hardest")
         browser.wait_for_text("#job-figures", "Optimal moves\n93")
 
+    def test_hardest_start_of_a_puzzle_with_the_longest_name_is_solved(self):
+        self.browser.click_element("#find-hardest-start")
+        self.submit_text(json.dumps({"name": "é" * 512, "start": "A..", "goal": "..A"}))
+        self.browser.click_element("#solve-hardest")
+        self.browser.wait_for_text("#job-name", "é" * 504 + ", hardest start")
+
     def test_edited_hardest_start_keeps_a_gate_under_a_piece(self):
         self.browser.click_element("#find-hardest-start")
         self.submit_text('metric = "step"\nstart = "A.-\\nB.#"\ngoal = "A..\\n..."')

@@ -1,8 +1,10 @@
 """The stored design and its history, with several tabs and large files."""
 
+import unittest
 from contextlib import contextmanager
 
-from page_case import PageTest
+from browser import IS_FIREFOX
+from page_case import LOTS, PageTest
 from support import run_tests
 
 FIRST_TEXT = 'start = "A."'
@@ -56,6 +58,35 @@ class StorageTest(PageTest):
                 self.browser.paste_text("#puzzle-text", SECOND_TEXT)
             self.browser.driver.refresh()
             self.assertEqual(self.browser.get_value("#puzzle-text"), FIRST_TEXT)
+
+    def test_pack_is_solved_with_a_full_storage(self):
+        self.browser.run_script(
+            """for (const storage of [localStorage, sessionStorage]) {
+              for (let size = 2 ** 24; size >= 1; size /= 2) {
+                try {
+                  storage.setItem(size, "x".repeat(size));
+                } catch {}
+              }
+            }"""
+        )
+        self.check_pack_is_solved_with_a_warning()
+
+    @unittest.skipIf(IS_FIREFOX, "needs the DevTools protocol")
+    def test_pack_is_solved_with_a_blocked_storage(self):
+        source = """for (const name of ["localStorage", "sessionStorage"]) {
+          Object.defineProperty(window, name, { get() { throw new DOMException("denied"); } });
+        }"""
+        driver = self.browser.driver
+        driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+        driver.refresh()
+        self.remember_token(self.token)
+        self.check_pack_is_solved_with_a_warning()
+
+    def check_pack_is_solved_with_a_warning(self):
+        self.browser.paste_text("#puzzle-text", LOTS.read_text())
+        self.browser.find_visible("#storage-warning")
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "3 of 3 complete")
 
     def test_history_outlasts_a_large_file_and_a_reload(self):
         browser = self.browser

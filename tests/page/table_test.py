@@ -105,6 +105,41 @@ class TableTest(PageTest):
             ["chosen"],
         )
 
+    def test_filtered_list_shows_a_cancellation_without_its_next_poll(self):
+        browser = self.browser
+        job_ids = [self.submit_files(LARGE_PUZZLE)[0] for _ in range(2)]
+        browser.run_script(
+            """const originalSetTimeout = setTimeout;
+            window.setTimeout = (callback, delay) =>
+              delay < 5000 && originalSetTimeout(callback, delay);"""
+        )
+        browser.select_option("[name=state]", "queued,running")
+        for view, fragment, count in (("job", f"#/jobs/{job_ids[0]}", 2), ("table", "#/table", 1)):
+            browser.run_script("location.hash = arguments[0]", fragment)
+            self.wait_for_listed_count(count)
+            browser.click_element(f"#cancel-{view}")
+            browser.driver.switch_to.alert.accept()
+            self.wait_for_listed_count(count - 1)
+
+    def test_table_of_an_unknown_tag_says_so(self):
+        self.open_table("tag=unknown")
+        self.browser.wait_for_text("#table-summary", "No job matches")
+        self.assertFalse(self.browser.find_all("#table-card")[0].is_displayed())
+
+    def test_long_name_and_error_leave_the_table_within_the_window(self):
+        puzzles = [{"name": "n" * 1000, "start": "A."}, {"start": "A.", "k" * 200: 1}]
+        self.browser.paste_text("#puzzle-text", json.dumps(puzzles))
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "1 of 2 complete, 1 error")
+        self.browser.driver.set_window_size(1500, 1000)
+        self.addCleanup(self.browser.driver.set_window_size, 1280, 1000)
+        card = self.browser.find_visible("#table-card")
+        self.browser.wait_until(
+            lambda: card.get_property("scrollWidth") == card.get_property("clientWidth"),
+            "no overflow",
+        )
+        self.browser.save_screenshot("long-table")
+
     def test_table_of_a_tag_lists_later_jobs(self):
         self.submit_files(PARKING, "--tag", "t")
         self.open_table("tag=t")

@@ -1,5 +1,7 @@
 """Pasted puzzles and packs."""
 
+import tomllib
+
 from page_case import LOTS, PageTest
 from selenium.webdriver import Keys
 from support import PARKING, run_tests
@@ -130,12 +132,14 @@ class TextTest(PageTest):
         values = [browser.get_value(f"[name={name}]") for name in ("target", "textName", "metric")]
         self.assertEqual(values, [""] * 3)
         self.assertIn("cleared Name, Target, Metric", browser.get_text("#cleared-options"))
+        browser.find_visible("#preview-board[aria-busy=false]")
         browser.save_screenshot("cleared")
         browser.click_element("#restore-options")
         values = [browser.get_value(f"[name={name}]") for name in ("target", "textName", "metric")]
         self.assertEqual(values, ["B", "Lane", "step"])
         self.assertEqual(browser.get_text("#cleared-options"), "")
         browser.click_element("#load-example")
+        browser.wait_for_text("#preview-summary", "5 × 4")
         browser.click_element("#dismiss-options")
         self.assertEqual(browser.get_text("#cleared-options"), "")
         self.assertEqual(browser.get_value("[name=target]"), "")
@@ -172,6 +176,24 @@ class TextTest(PageTest):
         self.browser.type_text("[name=textName]", "Set")
         self.browser.click_element("#submit-pack")
         self.browser.wait_for_value(lambda: self.browser.get_text("#table-rows a"), "Set[1]\nown")
+
+    def test_invalid_row_of_a_pack_is_named_while_another_is_selected(self):
+        self.browser.paste_text("#puzzle-text", LOTS.read_text() + "A" * 36)
+        self.browser.wait_for_text("#pack-problems", "1 puzzle with an error: line 5.")
+        self.browser.save_screenshot("pack-problems")
+        self.browser.paste_text("#puzzle-text", LOTS.read_text())
+        self.browser.wait_for_value(lambda: self.browser.get_text("#pack-problems"), "")
+
+    def test_design_is_downloaded_without_the_node(self):
+        self.browser.find_visible("#editor-view")
+        self.browser.run_script("window.fetch = () => Promise.reject(new TypeError('unreachable'))")
+        self.browser.paste_text("#puzzle-text", "AB.\nCC.")
+        self.assertEqual(self.download_file("#download-design", "puzzle.txt"), "AB.\nCC.")
+        self.start_drawing(1, 2)
+        self.find_cell("start", 0, 0).click()
+        self.browser.select_option("#metric", "step")
+        drawing = tomllib.loads(self.download_file("#download-design", "Drawing.toml"))
+        self.assertEqual([drawing["start"], drawing["metric"]], ["A.\n", "step"])
 
     def test_file_is_opened(self):
         self.open_file(LOTS)

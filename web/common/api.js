@@ -1,47 +1,49 @@
 // The HTTP API of the node that served the page. The token is sent only as a request header.
 
 import { parseExactJson } from "./exact_json.js";
+import { replaceOptionNames } from "./option_titles.js";
+import { sharedStore, tabStore } from "./storage.js";
 
 const TOKEN_KEY = "neroli-token";
 const DEFAULT_TIMEOUT_MS = 10_000;
 export const BULK_TIMEOUT_MS = 60_000;
 
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
+export const getToken = () => tabStore.readItem(TOKEN_KEY) ?? sharedStore.readItem(TOKEN_KEY);
 
 // A token replaces the remembered one, which other tabs use, only once the node has accepted it.
 let tokenToRemember = null;
 
 export function storeToken(token, isPersistent) {
-  sessionStorage.setItem(TOKEN_KEY, token);
+  tabStore.writeItem(TOKEN_KEY, token);
   tokenToRemember = isPersistent ? token : null;
 }
 
 export function forgetToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
-  localStorage.removeItem(TOKEN_KEY);
+  for (const store of [tabStore, sharedStore]) store.writeItem(TOKEN_KEY, null);
 }
 
 function handleAcceptedToken(token) {
   if (token === null || token !== tokenToRemember) return;
   tokenToRemember = null;
-  localStorage.setItem(TOKEN_KEY, token);
-  sessionStorage.removeItem(TOKEN_KEY);
+  if (sharedStore.writeItem(TOKEN_KEY, token)) tabStore.writeItem(TOKEN_KEY, null);
 }
 
 function handleRejectedToken(token) {
   if (token !== getToken()) return;
-  for (const storage of [sessionStorage, localStorage]) {
-    if (storage.getItem(TOKEN_KEY) === token) storage.removeItem(TOKEN_KEY);
+  for (const store of [tabStore, sharedStore]) {
+    if (store.readItem(TOKEN_KEY) === token) store.writeItem(TOKEN_KEY, null);
   }
-  window.dispatchEvent(new Event("unauthorized"));
+  const detail =
+    token === null ? "Another tab has removed the token." : "The node rejected the token.";
+  window.dispatchEvent(new CustomEvent("unauthorized", { detail }));
 }
 
 export class ApiError extends Error {
   // `status` is 0 if there was no response. `details` is the response's `error` object.
   constructor(status, details) {
-    super(details.message);
+    super(replaceOptionNames(details.message));
     this.status = status;
-    this.details = details;
+    this.details = { ...details, message: this.message };
   }
 
   get isRetryable() {
@@ -75,7 +77,8 @@ async function fetchWithTimeout(path, token, { query, headers, signal, timeoutMs
 }
 
 // Returns the body of a successful response, or throws ApiError. Status 401 also dispatches the
-// window event "unauthorized". `options` are those of fetch, plus `query` and `timeoutMs`.
+// window event "unauthorized", whose `detail` is the reason. `options` are those of fetch, plus
+// `query` and `timeoutMs`.
 export async function requestText(path, options = {}) {
   const token = getToken();
   const { response, text } = await fetchWithTimeout(path, token, options);

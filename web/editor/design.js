@@ -38,6 +38,7 @@ const DEFAULT_DESIGN = {
   drawingMetric: "", // Of the puzzle that the drawing began as.
   drawingTarget: "",
   drawingExit: "right",
+  drawingAxes: {}, // "horizontal" or "vertical", by the label of a one-cell car.
   rowCount: "5",
   columnCount: "4",
   // One string per row. They also keep the hidden cells, beyond rowCount and columnCount.
@@ -68,27 +69,18 @@ export const getHistoryStatus = () => ({
   isStored,
 });
 
-function attemptStorage(store) {
-  try {
-    store();
-    isStored = true;
-  } catch {
-    isStored = false;
-  }
-}
-
 // Makes a reload show this design, also if another tab changes its own before this one does.
-export const pinDesignToTab = () => attemptStorage(() => storeTabHistory(versions));
+export function pinDesignToTab() {
+  isStored = storeTabHistory(versions);
+}
 
 function publishChange(previousDesign, mergeKey = null) {
   lastMergeKey = mergeKey;
   const keepsPrevious = [...versions, ...undoneVersions].some((version) =>
     isSameDesign(previousDesign, version),
   );
-  attemptStorage(() => {
-    storeTabHistory(versions);
-    storeSharedChange(previousDesign, getDesign(), { keepsPrevious });
-  });
+  const isShared = storeSharedChange(previousDesign, getDesign(), { keepsPrevious });
+  isStored = storeTabHistory(versions) && isShared;
   designEvents.dispatchEvent(new Event("change"));
 }
 

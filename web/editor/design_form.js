@@ -1,18 +1,11 @@
 // Binds the editor's named controls, and its Undo and Redo, to the design.
 
 import { getElement, handleClicks, updateText } from "../common/dom.js";
+import { OPTION_TITLES } from "../common/option_titles.js";
 import { getDesign, getHistoryStatus, redoChange, undoChange, updateDesign } from "./design.js";
 import { createTextChanges } from "./text_edits.js";
 
 const TYPING_PAUSE_MS = 1000;
-const FILE_OPTION_TITLES = {
-  textName: "Name",
-  format: "Format",
-  kind: "Kind",
-  target: "Target",
-  board_size: "Board size",
-  metric: "Metric",
-};
 
 const form = getElement("design-form");
 let lastTyping = {}; // {control, inputType, timeStamp}; also the merge key of a run of keystrokes.
@@ -54,7 +47,7 @@ const listClearedOptions = (design) =>
   Object.entries(design.clearedOptions).filter(([name, value]) => value && !design[name]);
 
 function showFileStatus(design) {
-  const titles = listClearedOptions(design).map(([name]) => FILE_OPTION_TITLES[name]);
+  const titles = listClearedOptions(design).map(([name]) => OPTION_TITLES[name]);
   getElement("cleared-options").hidden = titles.length === 0 || design.mode !== "paste";
   updateText(getElement("cleared-titles"), `The new text has cleared ${titles.join(", ")}.`);
   updateText(getElement("file-name"), design.fileStem + design.fileExtension);

@@ -1,14 +1,16 @@
 // Stores designs in the browser: each tab's undo history in its session storage, and one history of
 // all tabs in the local storage, with which a new tab starts. The newest design is last.
 
+import { sharedStore, tabStore } from "../common/storage.js";
+
 const STORAGE_KEY = "neroli-design";
 export const MAX_HISTORY_LENGTH = 200;
 // For the designs before the newest one.
 const MAX_STORED_CHARACTERS = 1_500_000;
 
 // A stored `text` is either a string or the index of the design that has the same one.
-function readHistory(storage) {
-  const designs = JSON.parse(storage.getItem(STORAGE_KEY) ?? "[]");
+function readHistory(store) {
+  const designs = store.readList(STORAGE_KEY);
   return designs.map((design) =>
     typeof design.text === "number" ? { ...design, text: designs[design.text].text } : design,
   );
@@ -32,14 +34,14 @@ function limitHistory(designs) {
   return designs.filter((design) => keptDesigns.has(design));
 }
 
-// Throws if the storage is full.
-function writeHistory(storage, designs) {
+// Returns whether the browser has stored `designs`.
+function writeHistory(store, designs) {
   const keptDesigns = limitHistory(designs);
   const encodedDesigns = keptDesigns.map((design, index) => {
     const firstIndex = keptDesigns.findIndex(({ text }) => text === design.text);
     return firstIndex < index ? { ...design, text: firstIndex } : design;
   });
-  storage.setItem(STORAGE_KEY, JSON.stringify(encodedDesigns));
+  return store.writeList(STORAGE_KEY, encodedDesigns);
 }
 
 // Compares the keys of `design`; `other` can have more.
@@ -51,16 +53,16 @@ export const isSameDesign = (design, other) =>
   );
 
 export const loadHistory = () =>
-  readHistory(sessionStorage.getItem(STORAGE_KEY) === null ? localStorage : sessionStorage);
+  readHistory(tabStore.readItem(STORAGE_KEY) === null ? sharedStore : tabStore);
 
-export const storeTabHistory = (designs) => writeHistory(sessionStorage, designs);
+export const storeTabHistory = (designs) => writeHistory(tabStore, designs);
 
 // Records that this tab went from `previousDesign` to `design`, and keeps other tabs' designs.
 export function storeSharedChange(previousDesign, design, { keepsPrevious }) {
-  const otherDesigns = readHistory(localStorage).filter(
+  const otherDesigns = readHistory(sharedStore).filter(
     (stored) => !isSameDesign(previousDesign, stored) && !isSameDesign(design, stored),
   );
-  writeHistory(localStorage, [
+  return writeHistory(sharedStore, [
     ...otherDesigns,
     ...(keepsPrevious ? [previousDesign] : []),
     { ...design, isTabHead: true },

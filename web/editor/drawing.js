@@ -7,6 +7,7 @@ const MAX_SIDE = 32;
 // X, x, o and 0 are omitted because other formats give them a special meaning.
 const NEW_PIECE_LABELS = [..."ABCDEFGHIJKLMNOPQRSTUVWYZabcdefghijklmnpqrstuvwyz123456789"];
 const DRAWABLE_KEYS = ["name", "kind", "metric", "start", "goal", "target", "exit"];
+export const AXES = ["horizontal", "vertical"];
 
 // A stroke or key that cannot apply. The message is for the user.
 export class DrawingError extends Error {}
@@ -58,8 +59,8 @@ export function listHiddenTokens(design) {
 export const eraseLabels = (grid, labels) =>
   grid.map((tokens) => tokens.map((token) => (labels.includes(token) ? "." : token)));
 
-// Returns the changes of `design` that store the rows. An erased piece also leaves the goal and
-// stops being the target, so that the next piece with its label inherits nothing.
+// Returns the changes of `design` that store the rows. An erased piece also leaves the goal, and
+// loses its axis and role as the target, so that the next piece with its label inherits nothing.
 function createRowChanges(design, start, goal) {
   const labels = listLabels(start);
   const erasedLabels = listLabels([...design.startRows.join("")]).filter(
@@ -69,6 +70,9 @@ function createRowChanges(design, start, goal) {
     startRows: joinRows(start),
     goalRows: joinRows(eraseLabels(goal, erasedLabels)),
     drawingTarget: labels.includes(design.drawingTarget) ? design.drawingTarget : "",
+    drawingAxes: Object.fromEntries(
+      Object.entries(design.drawingAxes).filter(([label]) => labels.includes(label)),
+    ),
   };
 }
 
@@ -146,6 +150,13 @@ const isBlankGrid = (grid) => grid.flat().every((token) => token === ".");
 export const needsTarget = (design) =>
   design.drawingKind === "parking" && isBlankGrid(getGrids(design).goal);
 
+// Returns the labels of the cars whose shape does not determine their axis.
+export function listOneCellCars(design) {
+  if (design.drawingKind !== "parking") return [];
+  const { start } = getGrids(design);
+  return listLabels(start).filter((label) => listCells(start, label).length === 1);
+}
+
 // Returns what the user must correct before the node can check the drawing, or undefined.
 export function findDrawingProblem(design) {
   for (const [name, text] of Object.entries({
@@ -158,7 +169,8 @@ export function findDrawingProblem(design) {
   if (needsTarget(design) && labels.length > 0 && !labels.includes(design.drawingTarget)) {
     return "Choose the target: the car that must reach the exit.";
   }
-  return undefined;
+  const label = listOneCellCars(design).find((car) => !design.drawingAxes[car]);
+  return label && `Choose the axis of car ${label}, which has only one cell.`;
 }
 
 // Returns the drawing as a native JSON object.
@@ -166,6 +178,10 @@ export function exportDrawing(design) {
   const { start, goal } = getGrids(design);
   const native = { name: design.drawingName, kind: design.drawingKind, start: formatGrid(start) };
   if (design.drawingMetric) native.metric = design.drawingMetric;
+  for (const axis of AXES) {
+    const labels = listOneCellCars(design).filter((label) => design.drawingAxes[label] === axis);
+    if (labels.length > 0) native[axis] = labels;
+  }
   if (needsTarget(design))
     return { ...native, target: design.drawingTarget, exit: design.drawingExit };
   return isBlankGrid(goal) ? native : { ...native, goal: formatGrid(goal) };
@@ -174,7 +190,8 @@ export function exportDrawing(design) {
 // Returns the changes of a design that draw `native`, or null if the tools cannot express it.
 export function importDrawing(native) {
   const { start, goal = "" } = native;
-  const hasDrawableKeys = Object.keys(native).every((key) => DRAWABLE_KEYS.includes(key));
+  const drawableKeys = [...DRAWABLE_KEYS, ...(native.kind === "parking" ? AXES : [])];
+  const hasDrawableKeys = Object.keys(native).every((key) => drawableKeys.includes(key));
   if (!hasDrawableKeys || start.includes(" ") || Array.isArray(goal) || /^[.#\n]+$/.test(goal)) {
     return null;
   }
@@ -187,6 +204,9 @@ export function importDrawing(native) {
     drawingKind: native.kind,
     drawingTarget: native.target ?? "",
     drawingExit: native.exit ?? "right",
+    drawingAxes: Object.fromEntries(
+      AXES.flatMap((axis) => (native[axis] ?? []).map((label) => [label, axis])),
+    ),
     rowCount: String(startRows.length),
     columnCount: String(startRows[0].length),
     startRows,

@@ -1,9 +1,17 @@
 // The drawing tools, and the start and goal grids that they edit.
 
-import { getElement, handleClicks, updateOptions, updateText } from "../common/dom.js";
+import {
+  createElement,
+  getElement,
+  handleClicks,
+  updateChildren,
+  updateOptions,
+  updateText,
+} from "../common/dom.js";
 import { formatQuantity } from "../common/format.js";
 import { getDesign, updateDesign } from "./design.js";
 import {
+  AXES,
   DrawingError,
   createCropChanges,
   createGridChanges,
@@ -14,6 +22,7 @@ import {
   isLabel,
   listHiddenTokens,
   listLabels,
+  listOneCellCars,
   movePiece,
   needsTarget,
   placeGoalPiece,
@@ -95,9 +104,25 @@ function showHiddenCells(design) {
   );
 }
 
+function createAxisControl(label) {
+  const select = createElement("select", { "data-label": label });
+  updateOptions(select, [["", "Choose…"], ...AXES.map((axis) => [axis, axis])]);
+  return createElement("label", {}, [`Axis of ${label} `, select]);
+}
+
+function showAxes(design) {
+  const [container, labels] = [getElement("car-axes"), listOneCellCars(design)];
+  container.hidden = labels.length === 0;
+  updateChildren(container, labels.map(createAxisControl));
+  for (const select of container.querySelectorAll("select")) {
+    select.value = design.drawingAxes[select.dataset.label] ?? "";
+  }
+}
+
 export function showDrawing(design) {
   updateText(getElement("drawing-error"), "");
   showHiddenCells(design);
+  showAxes(design);
   const { start, goal } = getGrids(design);
   const pieceOptions = [
     ["", "Choose…"],
@@ -125,7 +150,16 @@ export function markDrawingError(error) {
 }
 
 getElement("goal-tool").addEventListener("change", showGoalToolHint);
+getElement("car-axes").addEventListener("change", ({ target: { dataset, value } }) =>
+  updateDesign({ drawingAxes: { ...getDesign().drawingAxes, [dataset.label]: value } }),
+);
 handleClicks("discard-hidden-cells", () => updateDesign(createCropChanges(getDesign())));
 handleClicks("clear-drawing", () =>
-  updateDesign({ startRows: [], goalRows: [], drawingTarget: "", drawingMetric: "" }),
+  updateDesign({
+    startRows: [],
+    goalRows: [],
+    drawingTarget: "",
+    drawingMetric: "",
+    drawingAxes: {},
+  }),
 );

@@ -4,7 +4,7 @@ import { deriveNativePuzzle, downloadPuzzle, formatToml } from "../board/native_
 import { openGame } from "../board/play.js";
 import { ActionGroup } from "../common/actions.js";
 import { poll, sleep } from "../common/api.js";
-import { getElement, handleClicks } from "../common/dom.js";
+import { downloadText, getElement, handleClicks } from "../common/dom.js";
 import { solvePack, solvePuzzle } from "../jobs/job_requests.js";
 import { designEvents, getDesign, pinDesignToTab, updateDesign } from "./design.js";
 import { createCheckRequest, fetchEntries } from "./design_check.js";
@@ -23,7 +23,7 @@ const EXAMPLE = {
   start: "ABBC\nABBC\nDEEF\nDGHF\nI..J\n",
   goal: "....\n....\n....\n.BB.\n.BB.\n",
 };
-const PUZZLE_BUTTON_IDS = ["submit-puzzle", "play-design", "download-design", "edit-as-drawing"];
+const PUZZLE_BUTTON_IDS = ["submit-puzzle", "play-design", "edit-as-drawing"];
 
 // The check of the current design: {requestText, controller, completion, entries}. `entries` is
 // null until the promise `completion` resolves.
@@ -50,6 +50,7 @@ const getSelectedEntry = () => findSelectedEntry(check.entries, getDesign().sele
 function showCheck() {
   const isInvalid = check.entries !== null && !getSelectedEntry()?.puzzle;
   for (const id of PUZZLE_BUTTON_IDS) getElement(id).disabled = isInvalid;
+  getElement("download-design").disabled = check.entries?.length === 0;
   getElement("preview-board").ariaBusy = check.entries === null;
   if (check.entries) showPreview(check.entries, getSelectedEntry());
   updatePackSelector(getDesign().text);
@@ -141,7 +142,18 @@ bindPuzzleAction("submit-puzzle", ({ native }, signal) =>
 bindPuzzleAction("play-design", (puzzle) =>
   openGame(puzzle, { editPuzzle: (position) => editPuzzle(position, getDesign()) }),
 );
-bindPuzzleAction("download-design", downloadPuzzle);
+// A design that the node has not read, because it is invalid or the node is down, is saved as it is.
+bindCheckedAction("download-design", () => {
+  const [design, puzzle] = [getDesign(), getSelectedEntry()?.puzzle];
+  if (puzzle) {
+    downloadPuzzle(puzzle);
+  } else if (design.mode === "draw") {
+    const native = { ...exportDrawing(design), ...(design.metric && { metric: design.metric }) };
+    downloadText(design.drawingName, ".toml", formatToml(native));
+  } else {
+    downloadText(design.textName || design.fileStem, design.fileExtension || ".txt", design.text);
+  }
+});
 bindPuzzleAction("edit-as-drawing", (puzzle) => {
   const changes = importDrawing(deriveNativePuzzle(puzzle));
   if (!changes)

@@ -8,6 +8,8 @@ import { markDrawingError } from "./drawing_panel.js";
 import { createErrorExcerpt } from "./error_excerpt.js";
 import { getEntryRange } from "./pack_selection.js";
 
+const MAX_LISTED_LINE_COUNT = 5;
+
 // The {entries, text} that the selector lists. During a check, the design has a newer text.
 let listedPack = null;
 
@@ -50,6 +52,28 @@ function showEntry({ puzzle, error, warnings = [] }) {
   getElement("preview-board").replaceChildren(board ?? "");
 }
 
+// Returns a sentence about the `entries` of a pack, which have `problem`, or "" if there are none.
+function describeProblem(entries, problem) {
+  if (entries.length === 0) return "";
+  const lines = entries.slice(0, MAX_LISTED_LINE_COUNT).map(({ line }) => `line ${line}`);
+  if (entries.length > lines.length) lines.push("…");
+  return `This pack has ${formatQuantity(entries.length, "puzzle")} with ${problem}: ${lines.join(", ")}.`;
+}
+
+function showPackProblems(entries) {
+  const sentences = [
+    describeProblem(
+      entries.filter((entry) => entry.error),
+      "an error",
+    ),
+    describeProblem(
+      entries.filter((entry) => entry.warnings?.length > 0),
+      "a warning",
+    ),
+  ];
+  updateText(getElement("pack-problems"), entries.length > 1 ? sentences.join(" ").trim() : "");
+}
+
 // `entries` are those of a reply from /v1/check. `selectedEntry` is undefined if there are none.
 export function showPreview(entries, selectedEntry) {
   listedPack = { entries, text: getDesign().text };
@@ -61,6 +85,7 @@ export function showPreview(entries, selectedEntry) {
   updateOptions(getElement("pack-entry"), options, options[entries.indexOf(selectedEntry)]?.[0]);
   for (const id of ["pack-row", "submit-pack"]) getElement(id).hidden = entries.length <= 1;
   updateText(getElement("submit-pack"), `Solve all ${formatCount(entries.length)}`);
+  showPackProblems(entries);
   showEntry(selectedEntry ?? {});
 }
 

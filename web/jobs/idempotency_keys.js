@@ -1,14 +1,16 @@
 // The idempotency keys of unconfirmed submissions. They are in the local storage, so that a retry
 // creates no second job, also after a reload or from another tab.
 
+import { sharedStore } from "../common/storage.js";
+
 const STORAGE_KEY = "neroli-unconfirmed";
 const MAX_STORED_KEY_COUNT = 100;
 
 // Returns {digest, key} objects, the newest first.
-const listSubmissions = () => JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]");
+const listSubmissions = () => sharedStore.readList(STORAGE_KEY);
 
 const storeSubmissions = (submissions) =>
-  localStorage.setItem(STORAGE_KEY, JSON.stringify(submissions.slice(0, MAX_STORED_KEY_COUNT)));
+  sharedStore.writeList(STORAGE_KEY, submissions.slice(0, MAX_STORED_KEY_COUNT));
 
 // Returns the FNV-1a hash; crypto.subtle needs a secure context. A collision is harmless, because
 // one key with different puzzles or options gives different jobs.

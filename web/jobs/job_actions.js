@@ -26,6 +26,8 @@ const REPORTED_OPTIONS = [
   "tag",
 ];
 
+const MAX_NAME_BYTES = 1024;
+
 let subject = null; // {job, puzzle}
 const actions = new ActionGroup("job-action-error");
 
@@ -34,10 +36,17 @@ const getJobOptions = (job) => ({
   hardest_start: job.hardest_start_requested,
 });
 
+// Shortens `name` by whole characters where `suffix` would exceed the limit.
+function appendToName(name, suffix) {
+  const buffer = new Uint8Array(MAX_NAME_BYTES - suffix.length);
+  const { read } = new TextEncoder().encodeInto(name, buffer);
+  return name.slice(0, read) + suffix;
+}
+
 // The labels are those of `start`; `position` does not tell identical pieces apart.
 export const getHardestPuzzle = ({ job, puzzle }) => ({
   ...replaceStart(puzzle, listGridAnchors(puzzle, job.hardest_start.start)),
-  name: `${puzzle.name}, hardest start`,
+  name: appendToName(puzzle.name, ", hardest start"),
 });
 
 export const resetJobActions = () => actions.resetActions();

@@ -49,6 +49,9 @@ export function estimateProgressFraction(progress) {
     : Number(secondCount) / Number(progress.positions_so_far);
 }
 
+// The node reports 0 for a search that has outlasted its estimate.
+const formatTimeLeft = (seconds) => (seconds > 0 ? formatDuration(Math.ceil(seconds)) : "unknown");
+
 // The functions below return [term, value] pairs for updateDefinitions.
 
 export function listResultFigures(job) {
@@ -83,7 +86,7 @@ export function listProgressFigures({ state, progress }) {
   return [
     ...figures,
     ["Positions, about", formatOptional(progress.estimated_positions, formatEstimate)],
-    ["Time left, about", formatOptional(progress.estimated_remaining_seconds, formatDuration)],
+    ["Time left, about", formatOptional(progress.estimated_remaining_seconds, formatTimeLeft)],
     ["Nodes in use", progress.node_count],
   ];
 }

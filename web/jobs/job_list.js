@@ -34,7 +34,7 @@ function createJobItem(job) {
     createBadge(job.state),
     createElement("small", { class: "muted" }, summarizeJob(job)),
   ]);
-  if (link.hash === location.hash) link.setAttribute("aria-current", "page");
+  if (link.hash === location.hash.replace(/\/$/, "")) link.setAttribute("aria-current", "page");
   return createElement("li", {}, link);
 }
 
@@ -69,6 +69,9 @@ function selectPage(newCursors) {
   getElement("job-list").scrollTop = 0;
   watchPage();
 }
+
+// Reads the list again, because a view has seen the state of a job change.
+export const refreshJobList = watchPage;
 
 export function watchJobList(signal) {
   viewSignal = signal;

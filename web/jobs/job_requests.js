@@ -2,6 +2,7 @@
 
 import { ApiError, BULK_TIMEOUT_MS, formatUrl, requestJson } from "../common/api.js";
 import { formatExactJson } from "../common/exact_json.js";
+import { sharedStore } from "../common/storage.js";
 import { acquireIdempotencyKey, releaseIdempotencyKey } from "./idempotency_keys.js";
 
 const MAX_BATCH_SIZE = 1000;
@@ -81,7 +82,7 @@ export async function solvePuzzle(nativePuzzle, options, signal) {
   if (!signal.aborted) location.hash = `#/jobs/${job.id}`;
 }
 
-const listStoredPacks = () => JSON.parse(localStorage.getItem(PACKS_KEY) ?? "[]");
+const listStoredPacks = () => sharedStore.readList(PACKS_KEY);
 
 // Returns {key, name, rows} or undefined. A row is {line, id} or {line, error}.
 export const findStoredPack = (key) => listStoredPacks().find((pack) => pack.key === key);
@@ -97,7 +98,7 @@ export async function solvePack({ name, entries }, options, signal) {
     return { line: entry.line, id: job?.id, error: error?.message };
   });
   const packs = [{ key, name, rows }, ...listStoredPacks()].slice(0, MAX_STORED_PACK_COUNT);
-  localStorage.setItem(PACKS_KEY, JSON.stringify(packs));
+  sharedStore.writeList(PACKS_KEY, packs);
   releaseIdempotencyKey(key);
   location.hash = formatUrl("#/table", { pack: key });
 }

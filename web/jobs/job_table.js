@@ -12,6 +12,7 @@ import {
 } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
 import { isActiveJob } from "./job_figures.js";
+import { refreshJobList } from "./job_list.js";
 import { cancelJobs, findStoredPack, listJobs, readJobs } from "./job_requests.js";
 import { COLUMNS, formatCell, hasValue, markDuplicates, sortRows } from "./table_columns.js";
 
@@ -77,7 +78,8 @@ function createHeading(column) {
   return heading;
 }
 
-function summarizeTable({ rows, isTruncated }) {
+function summarizeTable({ rows, filter, isTruncated }) {
+  if (rows.length === 0) return filter ? "No job matches." : "";
   const countRows = (predicate) => rows.filter(predicate).length;
   const completeCount = countRows(({ job }) => job?.result);
   const errorCount = countRows(({ job, error }) => error ?? job?.error);
@@ -98,7 +100,8 @@ function showTable() {
   const rows = ordering ? sortRows(table.rows, ordering) : table.rows;
   const createRow = (row) => createTableRow(columns.map((column) => formatCell(column, row)));
   updateText(getElement("table-name"), table.name);
-  updateText(getElement("table-summary"), rows.length > 0 ? summarizeTable(table) : "");
+  updateText(getElement("table-summary"), summarizeTable(table));
+  getElement("table-card").hidden = rows.length === 0;
   updateChildren(getElement("table-headings"), columns.map(createHeading));
   updateChildren(getElement("table-rows"), rows.map(createRow));
   actions.setAvailable("cancel-table", table.isTruncated || listActiveRows().length > 0);
@@ -149,5 +152,7 @@ actions.bindAction("cancel-table", async () => {
     ? `Cancel all unfinished jobs ${describeFilter(filter)}? ` +
       `The table shows ${formatCount(shownIds.length)}.`
     : `Cancel ${formatQuantity(shownIds.length, "unfinished job")}?`;
-  if (confirm(question)) await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds);
+  if (!confirm(question)) return;
+  await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds);
+  refreshJobList();
 });

@@ -11,6 +11,7 @@ import {
   updateText,
 } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
+import { replaceOptionNames } from "../common/option_titles.js";
 import { Histogram } from "./histogram.js";
 import { getHardestPuzzle, resetJobActions, showJobActions } from "./job_actions.js";
 import {
@@ -21,6 +22,7 @@ import {
   listProgressFigures,
   listResultFigures,
 } from "./job_figures.js";
+import { refreshJobList } from "./job_list.js";
 import { getJobPath } from "./job_requests.js";
 
 const histograms = {
@@ -101,7 +103,7 @@ function showJob(job, puzzle) {
   updateText(getElement("job-name"), job.name || job.id);
   updateText(getElement("job-state"), job.state);
   updateText(getElement("job-request-error"), "");
-  updateText(getElement("job-error"), job.error ?? "");
+  updateText(getElement("job-error"), replaceOptionNames(job.error ?? ""));
   showStateNote(job);
   showJobActions(job, puzzle);
   updateDefinitions(getElement("job-figures"), listResultFigures(job));
@@ -133,10 +135,13 @@ export function watchJob(signal, jobId) {
   let puzzle = null;
   let replayedMoveCount = null;
   let maxDepth = 0;
+  let lastState = null;
   const update = async () => {
     puzzle ??= await requestJson(`${getJobPath(jobId)}/puzzle`, { signal });
     const job = await requestJson(getJobPath(jobId), { signal });
     showJob(job, puzzle);
+    if (lastState !== null && job.state !== lastState) refreshJobList();
+    lastState = job.state;
     maxDepth = Math.max(maxDepth, job.progress?.depth ?? 0);
     showProgress(job, maxDepth);
     // A proven solution never changes, so the end of the job does not interrupt its replay.

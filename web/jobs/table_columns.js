@@ -3,9 +3,11 @@
 
 import { createBadge, createElement } from "../common/dom.js";
 import { formatCount } from "../common/format.js";
+import { replaceOptionNames } from "../common/option_titles.js";
 import { formatLabels, formatOptimalMoves, getProvenSolution } from "./job_figures.js";
 
-const createJobLink = (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.name || job.id);
+const createJobLink = (job) =>
+  createElement("a", { class: "long-text", href: `#/jobs/${job.id}` }, job.name || job.id);
 
 // `getValue(row)` is the sort key, undefined or null for an empty cell. `format(value, row)` is the
 // cell's content, by default the value.
@@ -45,7 +47,11 @@ export const COLUMNS = [
     getValue: ({ duplicatedJob }) => duplicatedJob?.name,
     format: (_, { duplicatedJob }) => createJobLink(duplicatedJob),
   },
-  { title: "Error", getValue: ({ job, error }) => error ?? job?.error },
+  {
+    title: "Error",
+    getValue: ({ job, error }) => error ?? job?.error,
+    format: (message) => createElement("span", { class: "long-text" }, replaceOptionNames(message)),
+  },
 ];
 
 export const hasValue = (column, row) => (column.getValue(row) ?? null) !== null;
