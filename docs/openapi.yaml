@@ -330,6 +330,26 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         "401": {$ref: "#/components/responses/Error"}
+  /v1/cluster/recover:
+    post:
+      summary: End this node's wait for absent nodes
+      description: >-
+        If the node has not caught up, it tries for 30 s to do so from all nodes other than these.
+        Changes that only those nodes hold can be lost. `neroli cluster recover` sends this request
+        to every running node.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Recovery"}
+      responses:
+        "200":
+          description: The request is accepted. `/healthz` shows when the node is ready.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recovery"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       summary: Tell whether this node can serve requests
@@ -810,6 +830,15 @@ components:
                 description: Search for this depth that ran while the nodes waited for the previous one.
               slowest_node_id: {type: integer}
               bytes_sent: {type: integer, format: int64}
+    Recovery:
+      type: object
+      additionalProperties: false
+      required: [without]
+      properties:
+        without:
+          type: array
+          description: The IDs of fewer than half of the nodes.
+          items: {type: integer}
     Cluster:
       type: object
       additionalProperties: false
@@ -821,6 +850,10 @@ components:
         is_healthy: {type: boolean}
         version: {type: string}
         wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
+        awaited_node_ids:
+          type: array
+          description: The absent nodes, while a running majority is not ready.
+          items: {type: integer}
         useful_worker_count:
           type: integer
           description: How many workers would shorten the current large jobs.

@@ -3,11 +3,11 @@
  *
  * Safety: the record is reported once a ready majority holds it, and every catch-up that starts
  * later gets it. Those nodes then hold it whenever they are ready, so no read misses it.
- * Liveness, with CHECK_RECOVERY: from every state, any undamaged majority becomes ready by itself.
+ * Liveness, with CHECK_RECOVERY: from every state, all nodes become ready by themselves, and so does
+ * any undamaged majority that has not rebooted. After `cluster recover`, any majority does.
  *
- * CHECK_DISTINGUISHABLE asserts that, once the record is reported, no majority has the stores of
- * the initial state. From that state the majority must become ready by itself, and it can act only
- * on its stores. A fault that violates this assertion therefore defeats every catch-up rule.
+ * A mark is in the memory of a process. The next process inherits it only if the host has a note
+ * that matches the store's content.
  *
  * Faults repeat without limit, but only a minority is faulty at a time. Any timeout may expire at
  * any time, so a node that is down, late or cut off is one that takes no step. One catch-up at a
@@ -15,20 +15,24 @@
  *
  * Faults and assumptions:
  *   FIRST_START   All stores start empty. Otherwise all nodes start ready.
- *   RESTARTS      Any nodes restart, even all, or their stores hang.
+ *   RESTARTS      Any processes restart, even all, or their stores hang.
+ *   REBOOTS       Any hosts reboot, even all, and lose their notes. So does an upgrade.
  *   WIPES         A node restarts with an empty store.
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
  *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node is live,
  *                 but it can miss any replica query, as it does while it loads its store.
  *   RESTORED_NODE_CRASHES  That node also crashes, and returns within the restart timeout.
- *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
- *   OUTRANKED_DISKS  A node restarts with an earlier, marked store, and the others know a later
- *                 boot record of it.
  *   DROPS         A running node drops its corrupt record.
- *   OLD_DISKS     A node restarts with an earlier, marked store. Requires TIMELY_LINKS.
+ *   OLD_DISKS     A node restarts on a volume that was rolled back.
+ *   OLD_MAJORITY  Any nodes do, while one keeps the record.
+ *   STALE_NOTE    Node 0 continues without its note, on another host or under an earlier release,
+ *                 and later returns to the store that the note describes. It must have been ready:
+ *                 a note that is left during the bootstrap is not always outranked.
+ *   OPERATOR      `cluster recover` names any minority. That may lose the record only if no other
+ *                 node holds it. The named nodes count as faulty until they catch up after the
+ *                 command has expired.
  *   GOSSIP        Records arrive by anti-entropy and in late offers.
- *   TIMELY_LINKS  Nodes answer before the timeout unless they are absent, which counts as faulty.
  */
 
 #include "node_sets.pml"
@@ -48,17 +52,27 @@
 /* The stores. */
 byte job_holders = RESTORED_NODES;
 byte boot_record_holders = INITIAL_NODES & ~RESTORED_NODES;
-byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
-byte outranked_nodes;
+byte successor_record_holders; /* They know the store number that node 0 took without its note. */
 byte corrupt_store_nodes; /* They keep a damaged store beside the current one. */
 
+/* The hosts. A marked node has a note. */
+byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
+byte noted_job_holders; /* Their notes match only a store with the job. */
+mtype = { NO_STALE_NOTE, LEFT_NOTE, RETURNED_TO_NOTE };
+mtype stale_note_phase = NO_STALE_NOTE;
+bool has_stale_store_job;
+
+/* The processes. */
 byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
-byte absent_nodes;
+byte recovering_nodes; /* They do not wait for named_nodes. */
+byte named_nodes;
 bool is_restored_node_down;
 byte unaware_nodes; /* Their processes have started since the restored node crashed. */
 
 /* Ghost variables. */
 byte damaged_nodes; /* They have lost data, and have not caught up since. */
+byte rebooted_nodes; /* They have lost their note, and have not caught up since. */
+bool is_recovery_pending;
 byte once_marked_nodes = INITIAL_NODES;
 byte joined_nodes = INITIAL_NODES; /* They have been ready with their current store. */
 bool is_offered;
@@ -67,13 +81,15 @@ bool is_reported = RESTORED_NODES != 0;
 typedef CatchUp {
   byte owner; /* A set of one node; empty if no catch-up is in progress. */
   bool offers_boot_record;
-  bool waits_for_silent_nodes;
   byte pending_sources; /* They have answered only the first replica query, under their current boot ID. */
   byte source_count;
+  bool has_unnamed_nodes; /* No node that it requires has failed to answer. */
   byte marked_count;
   byte ready_count;
   bool has_job;
   bool has_boot_record;
+  bool has_successor_record;
+  bool has_stale_source;
   bool must_get_job /* Ghost. */
 }
 CatchUp catch_ups[2];
@@ -83,15 +99,16 @@ CatchUp catch_ups[2];
 /* The operands of the current step; 0 between steps. */
 byte node;
 byte node_set;
-bool waits;
-hidden byte peer, reached_nodes, round;
+hidden byte peer, round, may_start_alone;
 
 #define IS_EMPTY(nodes) (((job_holders | boot_record_holders) & (nodes)) == 0)
 
 inline end_catch_up(catch_up) {
   catch_up.owner = 0;
   catch_up.offers_boot_record = false;
-  catch_up.waits_for_silent_nodes = false;
+  catch_up.has_unnamed_nodes = false;
+  catch_up.has_successor_record = false;
+  catch_up.has_stale_source = false;
   catch_up.pending_sources = 0;
   catch_up.source_count = 0;
   catch_up.marked_count = 0;
@@ -103,23 +120,15 @@ inline end_catch_up(catch_up) {
 
 /* The first replica query is one step: late replies leave the least time to notice a new boot ID. */
 inline run_first_replica_query(catch_up) {
-#ifdef OUTRANKED_DISKS
-#ifdef OMIT_BOOT_RECORD_COMPARISON /* The owner's new boot record hides that it was outranked. */
-  REMOVE(outranked_nodes, BIT(node));
-#endif
-#ifdef OMIT_COMPARISON_WITH_ALL_NODES
-  WHEN(node_set == ALL_NODES, REMOVE(outranked_nodes, BIT(node)));
-#endif
-#ifdef OMIT_COMPARISON_WITH_READY_NODES
-  WHEN(SIZE(node_set & ready_nodes) >= HALF, REMOVE(outranked_nodes, BIT(node)));
-#endif
-  WHEN(SIZE(node_set) >= MAJORITY,
-       REMOVE(marked_nodes, outranked_nodes & node_set); REMOVE(outranked_nodes, node_set));
-#endif
   catch_up.owner = BIT(node);
-  catch_up.waits_for_silent_nodes = waits;
+#ifndef OMIT_RECOVER_COMMAND
+  catch_up.has_unnamed_nodes = HAS(recovering_nodes, node) && (node_set | named_nodes) == ALL_NODES;
+#endif
   catch_up.pending_sources = node_set & ~BIT(node);
   catch_up.must_get_job = is_reported;
+#ifndef OMIT_STORE_NUMBERS
+  catch_up.has_successor_record = HAS(successor_record_holders, node);
+#endif
 #ifdef OMIT_BOOT_RECORDS
   catch_up.offers_boot_record = true
 #else
@@ -127,42 +136,32 @@ inline run_first_replica_query(catch_up) {
   ADD(boot_record_holders, marked_nodes & BIT(node));
 #endif
   catch_up.offers_boot_record = !IS_EMPTY(BIT(node));
-  WHEN(catch_up.offers_boot_record, ADD(boot_record_holders, node_set | BIT(node)))
+  WHEN(catch_up.offers_boot_record, ADD(boot_record_holders, node_set | BIT(node)));
+  WHEN(catch_up.offers_boot_record && node == 0 && stale_note_phase == LEFT_NOTE,
+       ADD(successor_record_holders, node_set))
 #endif
 }
 
-inline merge_stores(catch_up, nodes) {
-  catch_up.has_job = catch_up.has_job || (job_holders & (nodes));
-  catch_up.has_boot_record = catch_up.has_boot_record || (boot_record_holders & (nodes))
-}
-
-/* `caller` is the owner or a source, as a set. */
-inline wait_for_silent_nodes(catch_up, caller) {
-#ifdef TIMELY_LINKS
-  if
-  :: catch_up.waits_for_silent_nodes && !(absent_nodes & caller) ->
-     reached_nodes = ALL_NODES & ~absent_nodes;
-     WHEN(boot_record_holders & caller, ADD(boot_record_holders, reached_nodes));
-     merge_stores(catch_up, reached_nodes)
-  :: else
-  fi
-#else
-  skip
-#endif
-}
+#define IS_STALE(nodes) (stale_note_phase == RETURNED_TO_NOTE && (marked_nodes & (nodes) & 1))
 
 inline answer_second_replica_query(catch_up, source) {
-#ifndef OMIT_WAIT_OF_SOURCES
-  wait_for_silent_nodes(catch_up, BIT(source));
+  catch_up.has_job = catch_up.has_job || HAS(job_holders, source);
+  catch_up.has_boot_record = catch_up.has_boot_record || HAS(boot_record_holders, source);
+#ifndef OMIT_STORE_NUMBERS
+  catch_up.has_successor_record =
+      catch_up.has_successor_record || HAS(successor_record_holders, source);
 #endif
-  merge_stores(catch_up, BIT(source));
+  catch_up.has_stale_source = catch_up.has_stale_source || IS_STALE(BIT(source));
   REMOVE(catch_up.pending_sources, BIT(source));
   catch_up.source_count++;
-  catch_up.marked_count = MIN(catch_up.marked_count + HAS(marked_nodes, source), MAJORITY);
+  catch_up.marked_count = catch_up.marked_count + HAS(marked_nodes, source);
   catch_up.ready_count = MIN(catch_up.ready_count + HAS(ready_nodes, source), HALF)
 }
 
-#define MARKED_COUNT(catch_up) (catch_up.marked_count + ((marked_nodes & catch_up.owner) != 0))
+/* A source that the owner knows to be superseded does not count. */
+#define MARKED_COUNT(catch_up) \
+  (catch_up.marked_count + ((marked_nodes & catch_up.owner) != 0) - \
+   (catch_up.has_stale_source && catch_up.has_successor_record))
 
 #ifdef OMIT_ONE_READY_SOURCE
 #define HAS_READY_QUORUM(catch_up) (catch_up.ready_count >= HALF - 1)
@@ -173,17 +172,19 @@ inline answer_second_replica_query(catch_up, source) {
 #ifdef OMIT_ALL_NODES_QUORUM
 #define HAS_ALL_NODES(catch_up) false
 #else
-#define HAS_ALL_NODES(catch_up) (catch_up.source_count + 1 == REPLICA_COUNT)
+#define HAS_ALL_NODES(catch_up) \
+  (catch_up.source_count + 1 == REPLICA_COUNT || \
+   (catch_up.has_unnamed_nodes && (catch_up.pending_sources & ~named_nodes) == 0))
 #endif
 
 #if defined(OMIT_MARKS) /* Any majority counts after the timeout. */
 #define HAS_MARKED_QUORUM(catch_up) (catch_up.source_count + 1 >= MAJORITY)
 #elif defined(OMIT_ONE_MARKED_STORE)
-#define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= HALF - 1)
+#define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= MAJORITY - 1)
 #elif defined(OMIT_MARKED_QUORUM)
 #define HAS_MARKED_QUORUM(catch_up) false
 #else
-#define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= HALF)
+#define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= MAJORITY)
 #endif
 
 #ifdef OMIT_BOOTSTRAP_MAJORITY
@@ -212,29 +213,45 @@ inline answer_second_replica_query(catch_up, source) {
 #define HAS_INITIAL_DEADLINE(catch_up) catch_up.offers_boot_record
 #endif
 
+/* A node that takes a new boot ID between the two rounds is no source. */
+inline drop_source(source) {
+  WHEN(INTERLEAVED.pending_sources & ~named_nodes & source, INTERLEAVED.has_unnamed_nodes = false);
+  REMOVE(INTERLEAVED.pending_sources, source)
+}
+
+/* Node 0 has caught up or lost its mark, so its note is current or gone. */
+inline forget_stale_note() {
+  stale_note_phase = NO_STALE_NOTE;
+  has_stale_store_job = false;
+  successor_record_holders = 0
+}
+
 inline finish_catch_up(catch_up) {
-#ifndef OMIT_WAIT_OF_OWNER
-  wait_for_silent_nodes(catch_up, catch_up.owner);
-#endif
+  may_start_alone = true;
+  WHEN(catch_up.has_successor_record && stale_note_phase != NO_STALE_NOTE,
+       ADD(successor_record_holders, catch_up.owner));
+  /* An owner that finds its boot record outranked clears its mark and takes a new boot ID. */
+  WHEN(catch_up.has_successor_record && IS_STALE(catch_up.owner),
+       REMOVE(marked_nodes, 1); forget_stale_note();
+       drop_source(1); catch_up.offers_boot_record = false);
   WHEN(catch_up.has_job, ADD(job_holders, catch_up.owner));
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
 #if defined(RESTORED_STORE) && !defined(OMIT_WAIT_FOR_LIVE_NODES)
   /* To stores without a job, a live node that has not shown a store without one is not absent. */
   WHEN(!(job_holders & catch_up.owner) && (!unaware_nodes || HAS_INITIAL_DEADLINE(catch_up)),
-       catch_up.waits_for_silent_nodes = false);
+       may_start_alone = false);
 #endif
   if
   :: catch_up.offers_boot_record &&
      (HAS_READY_QUORUM(catch_up) || (HAS_ALL_NODES(catch_up) && !HAS_LOST_ALL_STORES(catch_up)) ||
-      (catch_up.waits_for_silent_nodes && HAS_MARKED_QUORUM(catch_up))) ->
-#ifndef CHECK_ONLY_PERMANENT_LOSS
+      (may_start_alone && HAS_MARKED_QUORUM(catch_up))) ->
      assert(!catch_up.must_get_job || (job_holders & catch_up.owner));
-#endif
+     WHEN(IS_STALE(catch_up.owner), forget_stale_note());
      ADD(marked_nodes, catch_up.owner);
      ADD(ready_nodes, catch_up.owner)
   :: else ->
      if /* Bootstrap. */
-     :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
+     :: may_start_alone && catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
         IS_EMPTY(catch_up.owner) && MAY_BOOTSTRAP(catch_up) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,
@@ -260,11 +277,14 @@ inline run_atomic_catch_up() {
 inline renew_boot_id() {
   REMOVE(ready_nodes, BIT(node));
 #ifndef OMIT_FIRST_REPLICA_QUERY
-  REMOVE(INTERLEAVED.pending_sources, BIT(node))
+  drop_source(BIT(node))
 #endif
 }
 
 inline restart_node() {
+#ifndef OMIT_RECOVERY_EXPIRY
+  REMOVE(recovering_nodes, BIT(node));
+#endif
   WHEN(is_restored_node_down, ADD(unaware_nodes, BIT(node) & ~RESTORED_NODES));
   renew_boot_id();
   WHEN(INTERLEAVED.owner == BIT(node), end_catch_up(INTERLEAVED))
@@ -273,6 +293,7 @@ inline restart_node() {
 inline erase_store() {
   REMOVE(job_holders, BIT(node));
   REMOVE(boot_record_holders, BIT(node));
+  REMOVE(successor_record_holders, BIT(node));
   REMOVE(marked_nodes, BIT(node))
 }
 
@@ -281,6 +302,24 @@ inline lose_job() {
   REMOVE(job_holders, BIT(node));
   REMOVE(joined_nodes, BIT(node));
   ADD(damaged_nodes, once_marked_nodes & BIT(node))
+}
+
+inline lose_note() {
+  restart_node();
+#ifdef CHECK_RECOVERY
+  ADD(rebooted_nodes, once_marked_nodes & BIT(node));
+#endif
+  REMOVE(marked_nodes, BIT(node))
+}
+
+/* The earlier content lacks the job and the successor's boot record. */
+inline roll_back_volume() {
+  restart_node();
+#ifndef OMIT_NOTE /* The mark is in the store. */
+  WHEN(HAS(noted_job_holders | successor_record_holders, node), REMOVE(marked_nodes, BIT(node)));
+#endif
+  REMOVE(successor_record_holders, BIT(node));
+  lose_job()
 }
 
 inline set_store_aside() {
@@ -305,18 +344,23 @@ inline drop_corrupt_record() {
 }
 
 /* Once a job exists, a node that has never been ready counts as faulty. */
-#define FAULTY_NODES (damaged_nodes | absent_nodes | (is_offered -> ALL_NODES & ~joined_nodes : 0))
+#define FAULTY_NODES \
+  (damaged_nodes | (is_recovery_pending -> named_nodes : 0) | \
+   (is_offered -> ALL_NODES & ~joined_nodes : 0))
 #define MAY_FAIL (SIZE(FAULTY_NODES | BIT(node)) <= MAX_FAULTY_COUNT)
 
 /* Once a majority has bootstrapped the cluster, the other nodes count as lost disks. */
 #define UNDAMAGED_NODES \
-  (~damaged_nodes & (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
+  (~(damaged_nodes | rebooted_nodes) & \
+   (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
 #define MUST_RECOVER \
-  (node_set == ALL_NODES || (!RESTORED_NODES && SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY))
+  (node_set == ALL_NODES || \
+   (is_recovery_pending && node_set == (ALL_NODES & ~named_nodes) && \
+    (node_set & ~ready_nodes & ~recovering_nodes) == 0) || \
+   (!RESTORED_NODES && SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY))
 
 /* The faults end, and the nodes outside node_set never return. Bootstrap takes the most rounds. */
 inline check_recovery() {
-  waits = true;
   for (round : 1 .. 5) {
     for (node : 0 .. REPLICA_COUNT - 1) {
       WHEN(HAS(node_set & ~ready_nodes, node), run_atomic_catch_up())
@@ -325,12 +369,23 @@ inline check_recovery() {
   assert((node_set & ~ready_nodes) == 0)
 }
 
-inline select_sources() {
-  select(node_set : 0 .. ALL_NODES);
-#ifdef TIMELY_LINKS
-  if :: waits = true :: waits = false fi
-#else
-  waits = true
+/* node_set is the majority that remains. */
+inline run_recover_command() {
+  named_nodes = ALL_NODES & ~node_set;
+  is_recovery_pending = true;
+  is_reported = is_reported && (job_holders & node_set);
+  REMOVE(ready_nodes, named_nodes);
+  ADD(damaged_nodes, named_nodes);
+  recovering_nodes = node_set & ~ready_nodes
+}
+
+inline expire_recover_command() {
+  is_recovery_pending = false;
+#ifndef OMIT_RECOVERY_EXPIRY
+  REMOVE(ready_nodes, named_nodes);
+  ADD(damaged_nodes, named_nodes);
+  recovering_nodes = 0;
+  named_nodes = 0
 #endif
 }
 
@@ -340,7 +395,7 @@ active proctype Cluster() {
       select(node : 0 .. REPLICA_COUNT - 1);
       if
       :: !HAS(ready_nodes | INTERLEAVED.owner, node) ->
-         select_sources();
+         select(node_set : 0 .. ALL_NODES);
          if
          :: d_step { HAS(node_set, node) -> run_atomic_catch_up() }
          :: d_step { HAS(node_set, node) && !INTERLEAVED.owner -> run_first_replica_query(INTERLEAVED) }
@@ -356,6 +411,18 @@ active proctype Cluster() {
 #endif
 #ifdef RESTARTS
       :: d_step { restart_node() }
+#endif
+#ifdef REBOOTS
+      :: d_step { lose_note() }
+#endif
+#ifdef OMIT_NOTE_BEFORE_WRITE /* A process crashes between its sync and its note. */
+      :: d_step { HAS(ready_nodes & ~job_holders, node) -> restart_node(); REMOVE(marked_nodes, BIT(node)) }
+#endif
+#ifdef OMIT_NOTE_BEFORE_ACKNOWLEDGEMENT
+      :: ADD(noted_job_holders, job_holders & BIT(node))
+#endif
+#ifdef OMIT_CATCH_UP_BEFORE_NOTE /* A node notes whatever it finds at its start. */
+      :: ADD(marked_nodes, BIT(node))
 #endif
 #ifdef RESTORED_NODE_CRASHES
       :: d_step { node == 0 -> restart_node(); is_restored_node_down = true }
@@ -381,38 +448,32 @@ active proctype Cluster() {
          /* A running node keeps its boot records in memory. */
          select(boot_record_holders : 0 .. ALL_NODES)
 #endif
-#ifdef OUTRANKED_DISKS
-      :: d_step {
-           MAY_FAIL -> restart_node(); lose_job(); ADD(marked_nodes, BIT(node));
-           ADD(outranked_nodes, BIT(node))
-         }
-#endif
-#ifdef COPIED_DISKS
-      :: d_step {
-           MAY_FAIL && HAS(once_marked_nodes, node) ->
-           restart_node();
-           lose_job();
-#ifdef OMIT_COPY_DETECTION
-           ADD(marked_nodes, BIT(node))
-#else
-           erase_store()
-#endif
-         }
-#endif
 #ifdef DROPS
       :: d_step { MAY_FAIL && is_offered -> drop_corrupt_record() }
 #endif
 #ifdef OLD_DISKS
+      :: d_step { MAY_FAIL -> roll_back_volume() }
+#endif
+#ifdef OLD_MAJORITY
+      :: d_step { is_reported && !INTERLEAVED.owner && (job_holders & ~BIT(node)) -> roll_back_volume() }
+#endif
+#ifdef STALE_NOTE
       :: d_step {
-           MAY_FAIL && HAS(once_marked_nodes, node) ->
-           restart_node();
-           lose_job();
-           ADD(marked_nodes, BIT(node))
+           node == 0 && HAS(marked_nodes & joined_nodes, 0) && stale_note_phase == NO_STALE_NOTE ->
+           lose_note(); stale_note_phase = LEFT_NOTE; has_stale_store_job = HAS(job_holders, 0)
+         }
+      :: d_step {
+           node == 0 && stale_note_phase == LEFT_NOTE && MAY_FAIL ->
+           restart_node(); lose_job(); REMOVE(successor_record_holders, 1);
+           ADD(job_holders, has_stale_store_job); ADD(marked_nodes, 1);
+           stale_note_phase = RETURNED_TO_NOTE
          }
 #endif
-#ifdef TIMELY_LINKS
-      :: MAY_FAIL -> ADD(absent_nodes, BIT(node))
-      :: !INTERLEAVED.owner -> REMOVE(absent_nodes, BIT(node))
+#ifdef OPERATOR
+      :: node == 0 && !INTERLEAVED.owner && !is_recovery_pending ->
+         select(node_set : 1 .. ALL_NODES - 1);
+         WHEN(SIZE(node_set) >= MAJORITY, d_step { run_recover_command() })
+      :: d_step { node == 0 && !INTERLEAVED.owner -> expire_recover_command() }
 #endif
 #ifdef CHECK_RECOVERY
       :: node == 0 && !INTERLEAVED.owner ->
@@ -424,16 +485,20 @@ active proctype Cluster() {
         ADD(once_marked_nodes, marked_nodes);
         ADD(joined_nodes, ready_nodes);
         REMOVE(damaged_nodes, ready_nodes);
+        REMOVE(rebooted_nodes, ready_nodes);
+        REMOVE(recovering_nodes, ready_nodes);
+        WHEN(stale_note_phase == RETURNED_TO_NOTE && !HAS(marked_nodes, 0), forget_stale_note());
+#ifdef OMIT_NOTE_BEFORE_ACKNOWLEDGEMENT
+        noted_job_holders = noted_job_holders & job_holders & marked_nodes;
+#else
+        noted_job_holders = job_holders & marked_nodes;
+#endif
         is_reported = is_reported || SIZE(job_holders & ready_nodes) >= MAJORITY;
 #ifndef TOTAL_DAMAGE
         assert(!is_reported || job_holders);
 #endif
-#ifdef CHECK_DISTINGUISHABLE
-        assert(!is_reported || SIZE(marked_nodes & boot_record_holders & ~job_holders) < MAJORITY);
-#endif
         node = 0;
-        node_set = 0;
-        waits = false
+        node_set = 0
       }
     }
   od

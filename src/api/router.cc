@@ -1,4 +1,5 @@
 #include "api/router.h"
+#include "api/recovery_route.h"
 
 #include <fmt/format.h>
 
@@ -56,6 +57,7 @@ std::vector<Route> list_job_routes() {
       {"POST", "/v1/batch/cancel", serve_batch_cancellation, {}, kMaxBatchBodySize},
       {"GET", "/v1/records", serve_record_export, {"cursor"}},
       {"POST", "/v1/records", serve_record_import, {}, kMaxImportBodySize},
+      {"POST", "/v1/cluster/recover", serve_cluster_recovery, {}, kMaxSmallBodySize, false},
   };
 }
 

@@ -1,21 +1,28 @@
 #include "cli/cluster_access.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <numeric>
 #include <system_error>
+#include <thread>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/process.h"
+#include "cli/terminal.h"
+#include "jobs/awaited_nodes.h"
 #include "net/frame.h"
 
 namespace neroli::cli {
 namespace {
 
 constexpr std::chrono::seconds kProbeTimeout{3};
+constexpr std::chrono::seconds kHealthTimeout{120};
+// Longer than the start of a majority without the other nodes.
+constexpr std::chrono::seconds kHealthWarningDelay{12};
 
 NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token, NodeId node_id) {
   NodeStatus status;
@@ -40,7 +47,10 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
       return status;
     }
     status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
-    if (status.state == NodeState::kUnhealthy) status.detail = "catching up, or without a majority";
+    if (status.state == NodeState::kUnhealthy) {
+      status.detail = "catching up, or without a majority" +
+                      format_awaited_nodes(body.value("awaited_node_ids", std::vector<NodeId>{}));
+    }
     status.version = body.value("version", "");
     // Release 0.1.0 has version 1 and does not report it.
     status.has_other_wire_protocol = body.value("wire_protocol_version", 1) != kProtocolVersion;
@@ -93,6 +103,46 @@ std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config) {
   std::vector<NodeId> node_ids(config.nodes.size());
   std::iota(node_ids.begin(), node_ids.end(), 0);
   return probe_nodes(config, node_ids);
+}
+
+void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point start_time = Clock::now();
+  bool has_warned = false;
+  for (std::chrono::milliseconds delay{5};; delay = std::min(2 * delay, decltype(delay){100})) {
+    const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
+    std::vector<NodeId> pending_ids;
+    std::string detail;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (statuses[index].state == NodeState::kHealthy) continue;
+      pending_ids.push_back(node_ids[index]);
+      detail = fmt::format("node {}: {}", node_ids[index], statuses[index].detail);
+    }
+    if (pending_ids.empty()) break;
+    if (Clock::now() > start_time + kHealthTimeout) {
+      throw client::UnavailableError(fmt::format("nodes {} are not healthy after {} s ({})",
+                                                 fmt::join(pending_ids, ", "),
+                                                 kHealthTimeout.count(), detail));
+    }
+    if (Clock::now() > start_time + kHealthWarningDelay && !std::exchange(has_warned, true))
+      print_warning(detail);
+    show_progress(fmt::format("waiting for {} nodes", pending_ids.size()));
+    node_ids = std::move(pending_ids);
+    std::this_thread::sleep_for(delay);
+  }
+  clear_progress();
+}
+
+void warn_of_absent_nodes(const ClusterConfig& config) {
+  const std::vector<NodeStatus> statuses = probe_all_nodes(config);
+  std::vector<NodeId> absent_ids;
+  for (NodeId id = 0; id < statuses.size(); ++id) {
+    if (statuses[id].state == NodeState::kHealthy) return;
+    if (statuses[id].state == NodeState::kUnreachable) absent_ids.push_back(id);
+  }
+  if (absent_ids.empty() || 2 * absent_ids.size() >= statuses.size()) return;
+  print_warning("no node is healthy yet. If `cluster status` shows that this lasts" +
+                format_awaited_nodes(absent_ids).replace(0, 1, ","));
 }
 
 std::vector<NodeId> find_running_nodes(const ClusterConfig& config,

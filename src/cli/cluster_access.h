@@ -39,6 +39,12 @@ std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
                                           std::span<const NodeId> node_ids,
                                           const std::string& confirmation_token);
 
+// Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s.
+void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids);
+
+// Names the absent nodes if a majority runs, but none of it is healthy.
+void warn_of_absent_nodes(const ClusterConfig& config);
+
 // Returns those of `node_ids` that answer as nodes of this cluster.
 std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
                                        std::span<const NodeId> node_ids);

@@ -61,19 +61,21 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
     std::size_t bad_request_count = 0;
     std::size_t slow_reply_count = 0;
     std::string refusal;
+    std::string node_failure;  // A node's own message says more than an absent node's refusal.
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
       if (!connection_) {
         connection_ = std::make_unique<HttpConnection>(endpoint, token_);
       }
       const Clock::time_point start_time = Clock::now();
+      std::optional<std::string> message;
       try {
         const Response response = connection_->send_request(
             request, extra_timeout + response_timeout,
             accepts_slow_reply ? kSlowLinkMinProgressBytes : kDefaultMinProgressBytes);
         Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
         if (response.status / 100 == 2 && is_valid_reply(body)) return body;
-        const std::optional<std::string> message = find_error_message(body);
+        message = find_error_message(body);
         last_failure =
             message.value_or(fmt::format("HTTP status {} without a node's reply", response.status));
         // A proxy before every node can refuse the request itself, without a node's error body.
@@ -106,6 +108,7 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
       remaining_extra_time -= used_extra_time;
       remaining_time -= elapsed_time - used_extra_time;
       last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
+      if (message) node_failure = last_failure;
       switch_node();
     }
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
@@ -114,7 +117,8 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
       has_slow_link_ = 2 * slow_reply_count > attempts_per_pass;
     } else if (remaining_time <= Clock::duration::zero()) {
       if (refusal_count > 0) throw InputError(refusal);
-      throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
+      throw UnavailableError(fmt::format("the cluster is unavailable ({})",
+                                         node_failure.empty() ? last_failure : node_failure));
     }
     std::this_thread::sleep_for(backoff);
     remaining_time -= backoff;

@@ -87,7 +87,7 @@ class ReplicatedJobService final : public JobService {
                  {[this](const Record& record) { scheduler_.observe_record(record, std::nullopt); },
                   [this](const JobId& id) { waiters_.notify_job_ended(id); },
                   [this] { handle_readiness_change(); }}),
-        context_{environment, *gatherer_, timers_, replica_, metrics_},
+        context_{environment, *gatherer_, timers_, replica_, membership_, metrics_},
         membership_(environment, *gatherer_, metrics_,
                     {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); },
                      std::move(is_opening_store)}),
@@ -268,10 +268,15 @@ class ReplicatedJobService final : public JobService {
     status.useful_worker_count = std::min(
         useful_count - std::min(useful_count, membership_.list_nodes(NodeState::kLive).size()),
         kMaxWorkerCount);
+    status.awaited_ids = list_awaited_nodes(context_);
     return status;
   }
 
   [[nodiscard]] JobMetrics get_metrics() const override { return metrics_; }
+
+  void recover_without_nodes(std::set<NodeId> node_ids) override {
+    catch_up_.recover_without_nodes(std::move(node_ids));
+  }
 
  private:
   void handle_readiness_change() {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -85,6 +86,7 @@ struct ClusterStatus {
   std::vector<Worker> workers{};  // The live ones.
   // How many workers, beside the live nodes, would shorten the current large jobs.
   std::size_t useful_worker_count = 0;
+  std::vector<NodeId> awaited_ids{};  // The absent nodes, while the others cannot start alone.
 };
 
 struct JobMetrics {
@@ -169,6 +171,8 @@ class JobService {
   [[nodiscard]] virtual bool is_healthy() const = 0;
   [[nodiscard]] virtual ClusterStatus get_cluster_status() const = 0;
   [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
+  // Lets a catch-up that is due now finish without the absent `node_ids`. Later ones need them.
+  virtual void recover_without_nodes(std::set<NodeId> node_ids) = 0;
 
   // See SearchService::hand_over_searches.
   virtual void hand_over_searches(std::function<void()> completion) = 0;

@@ -76,10 +76,16 @@ class RecordStore {
   virtual void erase_record(const JobId& id) = 0;
 
   // The replica state is one opaque value beside the records. Returns std::nullopt if none was ever
-  // written, as in a store of release 0.3.0, and no bytes if the store may have lost data since.
+  // written, as in a store of release 0.3.0, and no bytes after a salvage.
   virtual std::optional<std::string> read_replica_state() = 0;
   // Replaces the replica state. `bytes` are synced when the call returns.
   virtual void write_replica_state(const std::string& bytes) = 0;
+
+  // The note is one opaque value outside the store's volume, so no rollback, copy or restore
+  // changes it. It survives a restart of the process, but not a reboot. No bytes mean no note.
+  virtual std::string read_note() = 0;
+  // When the call returns, read_note of any later process returns `bytes` or no bytes.
+  virtual void write_note(const std::string& bytes) = 0;
 
   // Throws CorruptDataError if another program has modified, replaced or deleted the store's files
   // since they were opened. Reads no data.

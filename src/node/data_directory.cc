@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "node/cluster_config.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 namespace {
@@ -64,19 +65,15 @@ void DataDirectory::restore_directory() {
   } catch (const std::runtime_error& error) {
     // The directory's owner must be able to lock it.
     lock_.reset();
-    locked_identity_ = {};
     throw StorageError(error.what());
   }
 }
 
 void DataDirectory::bind_directory() {
-  if (const FileIdentity identity = read_file_identity(path_); identity != locked_identity_) {
-    locked_identity_ = {};
-    if (!lock_.emplace(path_, O_RDONLY | O_DIRECTORY).try_lock()) {
-      throw StorageError(
-          fmt::format("data directory {} is in use by another node", path_.string()));
-    }
-    locked_identity_ = identity;
+  std::error_code error;
+  const bool is_locked = lock_ && equivalent(lock_->get_descriptor_path(), path_, error);
+  if (!is_locked && !lock_.emplace(path_, O_RDONLY | O_DIRECTORY).try_lock()) {
+    throw StorageError(fmt::format("data directory {} is in use by another node", path_.string()));
   }
   // With two copies, damage to one does not make the directory another node's.
   const std::array paths = list_identity_paths(path_);

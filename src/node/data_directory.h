@@ -7,7 +7,6 @@
 
 #include "runtime/environment.h"
 #include "storage/file_descriptor.h"
-#include "storage/store_metadata.h"
 
 namespace neroli {
 
@@ -32,7 +31,6 @@ class DataDirectory {
 
   std::filesystem::path path_;
   std::string expected_identity_;
-  FileIdentity locked_identity_;
   std::optional<FileDescriptor> lock_;
 };
 

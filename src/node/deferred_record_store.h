@@ -33,6 +33,8 @@ class DeferredRecordStore final : public RecordStore {
   void write_replica_state(const std::string& bytes) override {
     get_store().write_replica_state(bytes);
   }
+  std::string read_note() override { return get_store().read_note(); }
+  void write_note(const std::string& bytes) override { get_store().write_note(bytes); }
   void verify_files() override { get_store().verify_files(); }
   void scrub_files() override { get_store().scrub_files(); }
   void reopen_files() override { get_store().reopen_files(); }

@@ -121,8 +121,14 @@ Node::~Node() {
 void Node::open_record_store() {
   const auto task = std::make_shared<std::packaged_task<void()>>([this] {
     request_low_thread_latency();  // The other threads inherit this from the event thread.
+    std::optional<StoreNote> note;
+    if (!options_.is_temporary) {
+      note.emplace(fmt::format("{:016x}:{}", options_.config.cluster_id, options_.node_id),
+                   options_.data_directory);
+    }
     record_store_.set_store(open_sqlite_record_store(
-        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); }));
+        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
+        std::move(note)));
   });
   store_open_result_ = task->get_future();
   record_executor_.submit_work([task] { (*task)(); }, nullptr);

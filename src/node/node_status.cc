@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_error.h"
+#include "jobs/awaited_nodes.h"
 #include "net/frame.h"
 #include "node/process.h"
 
@@ -159,8 +160,10 @@ void write_process_metrics(const NodeOptions& options, MetricsWriter& writer) {
 
 HttpResponse create_health_response(const Node& node, const HttpServer& http_server) {
   const char* const fault = find_health_fault(node, http_server);
-  return fault == nullptr ? create_json_response(200, {{"status", "ok"}})
-                          : ApiError(ErrorCode::kUnavailable, fault).create_response();
+  if (fault == nullptr) return create_json_response(200, {{"status", "ok"}});
+  const ClusterStatus status = node.get_job_service().get_cluster_status();
+  return ApiError(ErrorCode::kUnavailable, fault + format_awaited_nodes(status.awaited_ids))
+      .create_response();
 }
 
 HttpResponse create_cluster_response(const Node& node, const HttpServer& http_server) {
@@ -186,6 +189,7 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"version", NEROLI_VERSION},
             {"wire_protocol_version", kProtocolVersion},
             {"nodes", std::move(nodes)},
+            {"awaited_node_ids", status.awaited_ids},
             {"workers", std::move(workers)},
             {"useful_worker_count", status.useful_worker_count}});
 }

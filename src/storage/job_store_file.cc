@@ -1,8 +1,6 @@
 #include "storage/job_store_file.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -26,8 +24,6 @@ namespace neroli {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x6e726c69;  // "nrli"
-// An extended attribute of a migrated database. It survives the overwriting of the file's contents.
-constexpr const char* kMigratedAttribute = "user.neroli.migrated";
 
 // Element v converts format version v to v + 1; version 0 is the empty database. Never edit a
 // released element: its text identifies the stores of its version, so each must change the schema.
@@ -188,20 +184,9 @@ void verify_absent_database(const std::filesystem::path& path, bool had_records)
   }
 }
 
-// The earlier formats do not record their file's identity. A copy was created after every job in it
-// was submitted, whereas a node's own database usually precedes its latest job. A copy that was
-// written over a migrated database has that file's birth time, and also its attribute.
-bool may_be_copy(sqlite3* database, const std::filesystem::path& path) {
-  if (::getxattr(path.c_str(), kMigratedAttribute, nullptr, 0) >= 0) return true;
-  const std::string latest_time_us =
-      sqlite::query_text(database, "SELECT ifnull(max(submitted_at_us), 0) FROM jobs");
-  return read_file_identity(path).birth_time_ns / 1000 > std::stoll(latest_time_us);
-}
-
 }  // namespace
 
-sqlite::Database open_job_store_file(const std::filesystem::path& path,
-                                     const std::function<void()>& before_migration) {
+sqlite::Database open_job_store_file(const std::filesystem::path& path) {
   const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});
   const bool had_records = metadata.last_written_version != RecordVersion{};
   verify_absent_database(path, had_records);
@@ -228,24 +213,13 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   verify_log_page_count(database, path);
   verify_overwritten_versions(database, overwritten_versions);
   if (had_records) verify_last_write(database, metadata);
-  const bool is_upgrade = before_migration && format_version > 0 && format_version < kFormatVersion;
-  const bool is_copy = is_upgrade && may_be_copy(database, path);
-  if (format_version < kFormatVersion && before_migration && !is_copy) before_migration();
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
     sqlite::execute_sql(database,
                         fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",
                                     kMigrations.at(version), kApplicationId, version + 1));
   }
-  if (is_copy) {
-    // The metadata of the file that the copy has overwritten can still be valid.
-    spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
-                 path.string());
-    JobTable(database).write_replica_state("");
-  }
   // A crash can leave a transaction that is readable but not synced. A checkpoint syncs it.
   sqlite::execute_sql(database, "COMMIT; PRAGMA wal_checkpoint(TRUNCATE)");
-  // A file system without extended attributes refuses this, which must not fail the migration.
-  if (is_upgrade) ::setxattr(path.c_str(), kMigratedAttribute, "1", 1, 0);
   return connection;
 }
 

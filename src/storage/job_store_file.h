@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "base/errors.h"
 #include "storage/sqlite_database.h"
@@ -18,11 +17,6 @@ class UnknownStoreFormatError : public StorageError {
 // empties its log. Closing the connection writes no checkpoint. Leaves the files unchanged and
 // throws CorruptDataError if they are damaged, UnknownStoreFormatError, or StorageError if they are
 // in use, unreadable or not writable.
-//
-// Calls `before_migration`, if set, before it changes an empty database, or an intact store of an
-// earlier format whose file is older than its latest job and was never migrated, and so is no copy.
-// Another store of an earlier format then loses its replica state.
-sqlite::Database open_job_store_file(const std::filesystem::path& path,
-                                     const std::function<void()>& before_migration = nullptr);
+sqlite::Database open_job_store_file(const std::filesystem::path& path);
 
 }  // namespace neroli

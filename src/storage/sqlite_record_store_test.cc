@@ -6,7 +6,6 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -207,8 +206,8 @@ class SqliteRecordStoreTest : public testing::Test {
     std::ofstream(log_path, std::ios::binary) << log;
   }
 
-  // Moves a marked database with 1 record behind a symbolic link, and leaves 50 further records in
-  // the log beside the target. Returns the target's path.
+  // Moves a marked database with 1 record behind a symbolic link, and crashes it after 50 further
+  // records. Returns the target's path.
   [[nodiscard]] std::filesystem::path crash_linked_store() const {
     open_sqlite_record_store(path_)->write_records({create_record(50)});
     const std::filesystem::path target_path = path_.parent_path() / "volume/target.db";
@@ -702,117 +701,14 @@ TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
   }
 }
 
-TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
-  {
-    const auto store = open_sqlite_record_store(path_);
-    store->write_replica_state("marked");
-    store->write_records({create_record(1)});
-  }
-  std::filesystem::rename(path_, get_path(".original"));
-  std::filesystem::rename(get_path(".original"), path_);
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-
-  std::filesystem::copy_file(path_, get_path(".copy"));
-  std::filesystem::rename(get_path(".copy"), path_);
-  {
-    const auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(store->read_replica_state(), "");
-    EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
-    EXPECT_FALSE(store->has_corrupt_files());
-    store->write_replica_state("marked again");
-  }
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked again");
-}
-
-TEST_F(SqliteRecordStoreTest, DatabaseWithoutItsMetadataLosesItsReplicaState) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  const std::string database = read_file(path_);
-  remove_all_files();
-  std::ofstream(path_, std::ios::binary) << database;
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
-}
-
-TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2KeepsItsReplicaState) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  stored::JobRecord fields = parse_fields(create_record(1));
-  fields.set_submitted_at_us((read_file_identity(path_).birth_time_ns / 1000) + 1);
-  open_sqlite_record_store(path_)->write_records({*encode_record(fields, RecordState::kFailed)});
+TEST_F(SqliteRecordStoreTest, OpensAStoreOfFormatVersion2Whole) {
+  open_sqlite_record_store(path_)->write_replica_state("boot records");
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
   execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
-  for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-}
-
-TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2InAMigratedFileLosesItsReplicaState) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  if (::setxattr(path_.c_str(), "user.test", "1", 1, 0) != 0)
-    GTEST_SKIP() << "files have no extended attributes";
-  stored::JobRecord fields = parse_fields(create_record(1));
-  fields.set_submitted_at_us((read_file_identity(path_).birth_time_ns / 1000) + 1);
-  open_sqlite_record_store(path_)->write_records({*encode_record(fields, RecordState::kFailed)});
-  for (const char* expected_state : {"marked", ""}) {
-    execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
-    for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
-    const auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(store->read_replica_state(), expected_state);
-    EXPECT_EQ(list_rows(*store).size(), 1);
-  }
-}
-
-TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState) {
-  for (const int record_count : {0, 1}) {
-    remove_all_files();
-    open_sqlite_record_store(path_)->write_replica_state("marked");
-    if (read_file_identity(path_).birth_time_ns == 0) GTEST_SKIP() << "files have no birth time";
-    open_sqlite_record_store(path_)->write_records(create_records(1, record_count));
-    execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
-    for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
-    const auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(store->read_replica_state(), "");
-    EXPECT_EQ(list_rows(*store).size(), record_count);
-  }
-}
-
-TEST_F(SqliteRecordStoreTest, CopyOfFormatVersion2LosesItsReplicaStateBesideValidMetadata) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  if (read_file_identity(path_).birth_time_ns == 0) GTEST_SKIP() << "files have no birth time";
-  execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
-}
-
-TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {
-  for (const bool is_open_during_backup : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "is_open_during_backup=" << is_open_during_backup);
-    remove_all_files();
-    auto store = open_sqlite_record_store(path_);
-    store->write_replica_state("marked");
-    if (!is_open_during_backup) store.reset();
-    std::vector<std::function<void()>> restorers;
-    for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
-      restorers.push_back(back_up_file(entry.path()));
-    }
-    if (!store) store = open_sqlite_record_store(path_);
-    // A file system that reuses inodes alternates between two.
-    store->write_records({create_record(1)});
-    store->write_records({create_record(2)});
-    crash_store(std::move(store));
-    std::filesystem::remove(get_path("-wal"));
-    for (const auto& restore_file : restorers) restore_file();
-    restrict_permissions();
-    store = open_sqlite_record_store(path_);
-    EXPECT_EQ(store->read_replica_state(), "");
-    EXPECT_FALSE(store->has_corrupt_files());
-  }
-}
-
-TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsOrLinksChangeAfterACrash) {
-  auto store = open_sqlite_record_store(path_);
-  store->write_replica_state("marked");
-  store->write_records({create_record(1)});
-  crash_store(std::move(store));
-  restrict_permissions();
-  std::filesystem::create_hard_link(get_path("-origin"), get_path(".link"));
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  std::filesystem::remove(get_path("-meta"));
+  const auto store = open_sqlite_record_store(path_);
+  EXPECT_EQ(store->read_replica_state(), "boot records");
+  EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
 }
 
 TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOpen) {
@@ -826,27 +722,6 @@ TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOp
   restrict_permissions();
   store.reset();
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-}
-
-TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaState) {
-  // The scrub runs before or after the log is restored.
-  for (const bool is_log_restored_first : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "is_log_restored_first=" << is_log_restored_first);
-    remove_all_files();
-    auto store = open_sqlite_record_store(path_);
-    store->write_replica_state("marked");
-    const std::string log = read_file(get_path("-wal"));
-    const std::string metadata = read_file(get_path("-meta"));
-    const auto restore_origin = back_up_file(get_path("-origin"));
-    store->write_records({create_record(1)});
-    std::ofstream(get_path("-meta"), std::ios::binary) << metadata;
-    restore_origin();
-    if (!is_log_restored_first) store->scrub_files();
-    std::ofstream(get_path("-wal"), std::ios::binary) << log;
-    EXPECT_THROW(run_scrub_pass(*store), CorruptDataError);
-    store.reset();
-    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
-  }
 }
 
 TEST_F(SqliteRecordStoreTest, WaitsUntilAnotherProgramHasRestoredAFile) {
@@ -917,20 +792,6 @@ TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfALarg
   EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 70);
 }
 
-TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
-  for (const char* suffix : {"-meta", "-origin"}) {
-    SCOPED_TRACE(suffix);
-    auto store = open_sqlite_record_store(path_);
-    store->write_replica_state("marked");
-    store->write_records({create_record(1)});
-    std::filesystem::remove(get_path(suffix));
-    store->verify_files();
-    store->scrub_files();
-    crash_store(std::move(store));
-    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-  }
-}
-
 TEST_F(SqliteRecordStoreTest, ScrubRewritesDamagedMetadata) {
   for (const bool is_truncated : {false, true}) {
     SCOPED_TRACE(is_truncated);
@@ -949,7 +810,9 @@ TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
   const auto store = open_sqlite_record_store(path_);
   last_synced_inode = 0;
   store->write_records({create_record(1)});
-  EXPECT_EQ(last_synced_inode, read_file_identity(get_path("-meta")).inode);
+  struct stat status{};
+  ASSERT_EQ(stat(get_path("-meta").c_str(), &status), 0);
+  EXPECT_EQ(last_synced_inode, status.st_ino);
 }
 
 // The write that syncs the directory replaces the file, so a hard link to the previous one stays
@@ -964,7 +827,7 @@ TEST_F(SqliteRecordStoreTest, WriteReplacesTruncatedMetadataDurably) {
 }
 
 TEST_F(SqliteRecordStoreTest, ScrubKeepsDamagedMetadataOfAModifiedStore) {
-  for (const char* suffix : {"", "-wal", "-origin"}) {
+  for (const char* suffix : {"", "-wal"}) {
     SCOPED_TRACE(suffix);
     const auto store = open_sqlite_record_store(path_);
     store->write_replica_state("marked");
@@ -972,30 +835,8 @@ TEST_F(SqliteRecordStoreTest, ScrubKeepsDamagedMetadataOfAModifiedStore) {
     std::filesystem::last_write_time(
         get_path(suffix), std::filesystem::last_write_time(path_) - std::chrono::hours(1));
     EXPECT_THROW(store->scrub_files(), CorruptDataError);
-    store->reopen_files();
-    EXPECT_EQ(store->read_replica_state(), "");
+    EXPECT_EQ(read_store_metadata(path_), std::nullopt);
   }
-}
-
-TEST_F(SqliteRecordStoreTest, DetectsTheMetadataOfAnotherStoreWhileItIsOpen) {
-  const auto store = open_sqlite_record_store(path_);
-  store->write_replica_state("marked");
-  write_store_metadata(path_, {read_file_identity(get_path("-wal"))}, /*syncs_directory=*/false);
-  EXPECT_THROW(store->scrub_files(), CorruptDataError);
-  store->reopen_files();
-  EXPECT_NO_THROW(store->scrub_files());
-  EXPECT_EQ(store->read_replica_state(), "");
-}
-
-TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {
-  const auto store = open_sqlite_record_store(path_);
-  store->write_replica_state("marked");
-  std::filesystem::last_write_time(get_path("-origin"), std::filesystem::last_write_time(path_));
-  EXPECT_THROW(store->verify_files(), CorruptDataError);
-  store->reopen_files();
-  EXPECT_NO_THROW(store->verify_files());
-  EXPECT_EQ(store->read_replica_state(), "");
-  EXPECT_FALSE(store->has_corrupt_files());
 }
 
 TEST_F(SqliteRecordStoreTest, MigratesAndSalvagesTheTargetOfASymbolicLink) {
@@ -1073,67 +914,13 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingIfTheLogIsLinkedWithItsDatabase) {
   EXPECT_FALSE(store->has_corrupt_files());
 }
 
-TEST_F(SqliteRecordStoreTest, SalvagesTheLogBesideThePreviousTargetOfASymbolicLink) {
-  for (const std::string_view method : {"move", "copy", "relink", "move_with_metadata", "unlink"}) {
-    SCOPED_TRACE(testing::Message() << "method=" << method);
-    remove_all_files();
-    const std::filesystem::path target_path = crash_linked_store();
-    std::filesystem::remove(path_);
-    if (method == "copy") {
-      std::filesystem::copy_file(target_path, path_);
-    } else if (method != "unlink") {
-      std::filesystem::rename(target_path, get_path(method == "relink" ? ".moved" : ""));
-    }
-    if (method == "relink") std::filesystem::create_symlink(get_path(".moved"), path_);
-    if (method == "move_with_metadata")
-      std::filesystem::rename(get_metadata_path(target_path), get_metadata_path(path_));
-
-    auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(list_rows(*store).size(), 51);
-    EXPECT_EQ(store->read_replica_state(), "");
-    store->write_replica_state("marked");
-    store.reset();
-    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-  }
-}
-
-TEST_F(SqliteRecordStoreTest, MovedDatabaseLosesItsReplicaStateIfItsLogIsLostOrUnreadable) {
-  for (const bool is_unreadable : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "is_unreadable=" << is_unreadable);
-    remove_all_files();
-    const std::filesystem::path target_path = crash_linked_store();
-    std::filesystem::rename(target_path, path_);
-    std::filesystem::remove_all(target_path.parent_path());
-    if (is_unreadable) std::filesystem::create_symlink("volume", target_path.parent_path());
-    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
-  }
-}
-
-TEST_F(SqliteRecordStoreTest, IgnoresAnotherStoreAtThePreviousTargetOfASymbolicLink) {
+TEST_F(SqliteRecordStoreTest, TargetOfASymbolicLinkIsWholeWithoutItsLogAfterACrash) {
   const std::filesystem::path target_path = crash_linked_store();
-  open_sqlite_record_store(path_).reset();
   std::filesystem::rename(target_path, path_);
-  const auto other_store = open_sqlite_record_store(target_path);
-  other_store->write_records({create_record(99)});
-  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
-  other_store->verify_files();
-}
-
-TEST_F(SqliteRecordStoreTest, CopyOfALinkedStoreIgnoresItsOpenSource) {
-  const std::filesystem::path target_path = absolute(crash_linked_store());
-  std::filesystem::remove(path_);
-  std::filesystem::create_symlink(target_path, path_);
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  std::filesystem::copy_file(path_, get_path(".copy"));
-  std::filesystem::copy_file(get_path("-location"), get_path(".copy-location"));
-  const auto source_store = open_sqlite_record_store(path_);
-  source_store->write_records({create_record(99)});
-
-  const auto store = open_sqlite_record_store(get_path(".copy"));
+  std::filesystem::remove_all(target_path.parent_path());
+  const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(list_rows(*store).size(), 51);
-  EXPECT_EQ(store->read_replica_state(), "");
   EXPECT_FALSE(store->has_corrupt_files());
-  source_store->verify_files();
 }
 
 TEST_F(SqliteRecordStoreTest, LinkedStoreKeepsItsReplicaStateIfItsDirectoryIsRenamed) {
@@ -1141,15 +928,6 @@ TEST_F(SqliteRecordStoreTest, LinkedStoreKeepsItsReplicaStateIfItsDirectoryIsRen
   const std::filesystem::path directory = path_.parent_path().string() + "-renamed";
   std::filesystem::rename(path_.parent_path(), directory);
   path_ = directory / path_.filename();
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-}
-
-TEST_F(SqliteRecordStoreTest, ScrubRecreatesTheLocationOfALinkedStore) {
-  std::ignore = crash_linked_store();
-  auto store = open_sqlite_record_store(path_);
-  EXPECT_TRUE(std::filesystem::remove(get_path("-location")));
-  store->scrub_files();
-  store.reset();
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
 }
 
@@ -1179,45 +957,6 @@ TEST_F(SqliteRecordStoreTest, DoesNotRecreateTheDirectoryOfALinkedStore) {
   EXPECT_THAT([&] { open_sqlite_record_store(path_); },
               ThrowsMessage<StorageError>(HasSubstr("mount its volume")));
   std::filesystem::rename(get_path(".unmounted"), directory);
-  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
-}
-
-TEST_F(SqliteRecordStoreTest, OpensWhileItsLocationCannotBeWritten) {
-  std::filesystem::rename(crash_linked_store().parent_path(), get_path(".volume"));
-  std::filesystem::remove(path_);
-  std::filesystem::create_symlink(get_path(".volume/target.db"), path_);
-  // A directory at the temporary path of write_file_durably makes that function fail.
-  const auto temporary_path = get_path("-location.") + std::to_string(getpid()) + ".tmp";
-  std::filesystem::create_directory(temporary_path);
-  auto store = open_sqlite_record_store(path_);
-  store->write_replica_state("marked");
-  store->scrub_files();
-  EXPECT_FALSE(std::filesystem::exists(get_path("-location")));
-
-  std::filesystem::remove(temporary_path);
-  store->scrub_files();
-  store.reset();
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-}
-
-TEST_F(SqliteRecordStoreTest, RecordsALostStoreIfThePreviousTargetIsUnreadable) {
-  const auto inode = read_file_identity(crash_linked_store()).inode;
-  std::filesystem::remove(path_);
-  before_file_read = [inode](const struct stat& status, off_t) { return status.st_ino == inode; };
-  std::unique_ptr<RecordStore> store;
-  EXPECT_NO_THROW(store = open_sqlite_record_store(path_));
-  before_file_read = nullptr;
-  ASSERT_NE(store, nullptr);
-  EXPECT_EQ(list_rows(*store).size(), 0);
-  EXPECT_EQ(store->read_replica_state(), "");
-  EXPECT_TRUE(store->has_corrupt_files());
-}
-
-TEST_F(SqliteRecordStoreTest, SalvagesThePreviousTargetIfTheLinkLeadsToAnOlderCopy) {
-  std::filesystem::copy_file(crash_linked_store(), get_path(".copy"));
-  open_sqlite_record_store(path_).reset();  // Checkpoints and removes the log.
-  std::filesystem::remove(path_);
-  std::filesystem::create_symlink(get_path(".copy"), path_);
   EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
 }
 

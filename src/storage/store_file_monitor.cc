@@ -115,11 +115,12 @@ StoreFiles StoreFileMonitor::take_unlinked_files(const std::filesystem::path& pa
 
 void StoreFileMonitor::prepare_close() {
   verify_stamps();
-  if (frame_count_ > 0) run_checkpoint();
+  run_checkpoint();
   sqlite3_db_config(database_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
 }
 
 void StoreFileMonitor::run_checkpoint() {
+  if (frame_count_ == 0) return;
   const std::map<std::size_t, std::uint32_t> logged_checksums = verify_log();
   // The log's version of a page derives from the database's, so it would hide damage to that one.
   for (const auto& [index, checksum] : logged_checksums) verify_page(index);

@@ -38,6 +38,8 @@ class StoreFileMonitor {
   // Returns both open files unless they are the database at `path` and its log, and otherwise none.
   // Ends the use of the monitor.
   StoreFiles take_unlinked_files(const std::filesystem::path& path);
+  // Moves the log, if it has any transaction, into the database.
+  void run_checkpoint();
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
@@ -53,7 +55,6 @@ class StoreFileMonitor {
  private:
   // Takes the stamp of a file that this connection has written. Its inode must be unchanged.
   static void renew_stamp(const std::filesystem::path& path, FileStamp& stamp);
-  void run_checkpoint();
   // Returns the checksum of the log's last version of each page, by page index.
   [[nodiscard]] std::map<std::size_t, std::uint32_t> verify_log() const;
   void verify_page(std::size_t page_index) const;

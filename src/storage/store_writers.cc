@@ -48,11 +48,4 @@ void verify_no_store_writer(const std::filesystem::path& path, std::chrono::seco
   }
 }
 
-bool is_store_locked(const std::filesystem::path& path) {
-  const UniqueDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  struct flock lock{};  // Covers the whole file.
-  lock.l_type = F_RDLCK;
-  return file.get() >= 0 && ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
-
 }  // namespace neroli

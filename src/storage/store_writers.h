@@ -11,8 +11,4 @@ namespace neroli {
 // Precondition: this process has closed the database.
 void verify_no_store_writer(const std::filesystem::path& path, std::chrono::seconds min_idle_time);
 
-// Returns true if the database at `path` has a write lock, as it does while a node has it open.
-// Returns false on an error. Precondition: this process has closed the database.
-bool is_store_locked(const std::filesystem::path& path);
-
 }  // namespace neroli

@@ -67,7 +67,7 @@ class BackupTest(CommandTest):
         link_path = self.directory / "main/node-0/jobs.db"
         link_path.symlink_to(link_path.rename(self.directory / "target"))
         self.run_neroli("cluster", "up", "--dir", "main")
-        for name in ("target", "target-wal", "target-meta", "target-origin"):
+        for name in ("target", "target-wal", "target-meta"):
             process = self.run_neroli("export", name, expected_status=2)
             self.assertIn("is a file of the cluster or node", process.stderr)
         self.run_neroli("export", "target.json")

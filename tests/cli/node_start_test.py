@@ -85,15 +85,15 @@ class NodeStartTest(CommandTest):
         """Yields node 0 once node 1 has reached it, while a FIFO blocks the open of its store."""
         fifo_path = self.directory / "fifo"
         os.mkfifo(fifo_path)
-        location_path = self.directory / "node-0" / "jobs.db-location"
-        location_path.parent.mkdir()
-        location_path.hardlink_to(fifo_path)
+        metadata_path = self.directory / "node-0" / "jobs.db-meta"
+        metadata_path.parent.mkdir()
+        metadata_path.hardlink_to(fifo_path)
         process = self.start_process("node-0", "node", "--id", 0)
         self.start_process("node-1", "node", "--id", 1)
         # An election takes two of the three nodes.
         wait_until(lambda: "coordinates term" in self.read_logs(), "a coordinator is elected")
         yield process
-        self.write_file("empty", "").rename(location_path)
+        self.write_file("empty", "").rename(metadata_path)
         self.addCleanup(os.close, os.open(fifo_path, os.O_RDWR))
 
     def test_node_is_live_while_it_opens_its_store(self):

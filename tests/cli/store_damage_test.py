@@ -139,11 +139,8 @@ class StoreDamageTest(CommandTest):
         def convert_to_version_2(directory):
             with contextlib.closing(sqlite3.connect(directory / "jobs.db")) as database:
                 database.executescript("DROP TABLE format_version_3; PRAGMA user_version = 2")
-            for name in ("jobs.db-meta", "jobs.db-origin"):
-                (directory / name).unlink()
+            (directory / "jobs.db-meta").unlink()
 
-        if self.run_program("stat", "--format=%W", self.get_store_path(1)).stdout.strip() == "0":
-            self.skipTest("files have no birth time")
         self.assert_restored_copy_is_unmarked(convert_to_version_2)
 
     def assert_restored_copy_is_unmarked(self, edit_copy):
@@ -168,16 +165,59 @@ class StoreDamageTest(CommandTest):
         self.start_nodes([1, 2])
         self.assert_all_jobs_listed()
 
-    def test_directory_that_is_restored_in_place_is_taken_for_a_copy(self):
-        directory = self.get_store_path(1).parent
-        self.stop_nodes([1])
-        self.run_program("cp", "-a", directory, "copy")
+    def roll_back_node_1_and_lose_node_0(self):
+        """Returns the ID of a job that only node 0 has. Nodes 1 and 2 then run."""
+        self.stop_nodes([1, 2], signal.SIGKILL)
+        paths = self.get_store_path(1).parent.glob("jobs.db*")
+        contents = {path: path.read_bytes() for path in paths}
         self.start_nodes([1])
         self.wait_until_healthy()
-        self.stop_nodes([1])
-        self.run_program("cp", "-aT", "copy", directory)
-        self.start_nodes([1])
-        self.wait_for_log(1, "is a copy")
+        earlier_ids = set(self.job_ids)
+        self.solve_job()
+        self.stop_nodes([0, 1], signal.SIGKILL)
+        for path, content in contents.items():
+            path.write_bytes(content)  # Keeps the inode, as the rollback of a volume does.
+        self.start_nodes([1, 2])
+        [job_id] = self.job_ids - earlier_ids
+        return job_id
+
+    def test_rolled_back_volume_waits_until_the_operator_recovers(self):
+        job_id = self.roll_back_node_1_and_lose_node_0()
+        advice = "neroli cluster recover --dir DIR --without 0"
+        process = self.run_neroli("status", job_id, "--timeout", 8, expected_status=3)
+        self.assertIn(advice, process.stderr)
+        self.assertIn(advice, self.run_cluster("status", expected_status=3).stdout)
+        for node_ids, cause in (("1", "is running"), ("0,1", "a majority"), ("3", "0 to 2")):
+            process = self.run_cluster("recover", "--without", node_ids, expected_status=2)
+            self.assertIn(cause, process.stderr)
+
+        self.assertIn("are lost", self.run_cluster("recover", "--without", 0).stderr)
+        self.assertEqual({job["id"] for job in self.run_json("jobs")}, self.job_ids - {job_id})
+        self.assertIn("nothing has changed", self.run_cluster("recover", "--without", 0).stdout)
+        self.start_nodes([0])
+        self.wait_until_healthy()
+        wait_until(lambda: len(self.run_json("jobs")) == len(self.job_ids), "node 0 is merged")
+
+    def test_moved_data_directory_counts_like_a_reboot(self):
+        self.stop_nodes(NODE_IDS)
+        directory = self.get_store_path(1).parent
+        directory.symlink_to(directory.rename(self.directory / "moved"))
+        self.start_nodes([1, 2])
+        self.run_neroli("jobs", "--timeout", 8, expected_status=3)
+        self.start_nodes([0])
+        self.assert_all_jobs_listed()
+
+    def test_linked_databases_keep_their_jobs_if_they_are_moved_after_a_crash(self):
+        self.stop_nodes(NODE_IDS)
+        for path in map(self.get_store_path, NODE_IDS):
+            path.symlink_to(path.rename(path.parent.with_suffix(".db")))
+        self.start_nodes(NODE_IDS)
+        self.wait_until_healthy()
+        self.solve_job()
+        self.stop_nodes(NODE_IDS, signal.SIGKILL)
+        for path in map(self.get_store_path, NODE_IDS):
+            path.resolve().replace(path)
+        self.start_nodes(NODE_IDS)
         self.assert_all_jobs_listed()
 
 

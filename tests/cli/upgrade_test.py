@@ -14,17 +14,6 @@ from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_test
 FIXTURES = REPOSITORY / "tests" / "fixtures"
 UNFINISHED_PUZZLE = WORKLOADS / "sliding-step-100m.toml"
 NONCE_PATTERN = re.compile(r"cluster_nonce = .*")
-# An unpacked store is a copy. This library dates every file's birth 20 years back, before the jobs.
-EARLY_BIRTH_SOURCE = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <sys/stat.h>
-int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
-  int result = ((typeof(&statx))dlsym(RTLD_NEXT, "statx"))(directory, path, flags, mask, status);
-  if (result == 0) status->stx_btime.tv_sec -= 20 * 365 * 86400;
-  return result;
-}
-"""
 
 
 def select_fields(actual, expected):
@@ -53,7 +42,10 @@ class UpgradeTest(CommandTest):
         for node_id in node_ids:
             shutil.move(self.old_directory / f"node-{node_id}", config_path.parent)
         self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "new")
-        self.run_neroli("cluster", "up", "--dir", "new", "--id", *node_ids, *NODE_RESOURCES)
+        options = ["--this-host"] if len(node_ids) < 3 else []  # That does not wait.
+        self.run_neroli(
+            "cluster", "up", "--dir", "new", "--id", *node_ids, *options, *NODE_RESOURCES
+        )
         self.environment["NEROLI_CONFIG"] = str(config_path)
 
     def assert_all_jobs_present(self):
@@ -71,11 +63,11 @@ class UpgradeTest(CommandTest):
         self.start_upgraded_cluster(node_ids=[0, 1, 2])
         self.assert_all_jobs_present()
 
-    def test_opens_the_stores_while_a_minority_is_absent(self):
-        source_path = self.write_file("early_birth.c", EARLY_BIRTH_SOURCE)
-        self.run_program("cc", "-shared", "-fPIC", source_path, "-o", "early_birth.so")
-        self.environment["LD_PRELOAD"] = str(self.directory / "early_birth.so")
+    def test_opens_the_stores_once_the_operator_omits_an_absent_node(self):
         self.start_upgraded_cluster(node_ids=[0, 2])
+        process = self.run_neroli("jobs", "--timeout", 8, expected_status=3)
+        self.assertIn("--without 1", process.stderr)
+        self.run_neroli("cluster", "recover", "--dir", "new", "--without", 1)
         self.assert_all_jobs_present()
 
     def test_imports_the_backup(self):

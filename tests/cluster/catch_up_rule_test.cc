@@ -24,7 +24,7 @@ TEST(CatchUpRuleTest, CountsUnmarkedStoresOnlyIfAllNodesAnswer) {
   CatchUpEvidence evidence{.node_count = 5,
                            .source_count = 3,
                            .marked_source_count = 2,
-                           .has_tried_absent_nodes = true,
+                           .has_waited_for_absent_nodes = true,
                            .has_offered_boot_record = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.source_count = 4;
@@ -38,8 +38,25 @@ TEST(CatchUpRuleTest, UsesMarkedStoresOnlyAfterTryingTheAbsentNodes) {
                            .has_offered_boot_record = true,
                            .has_complete_history = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
-  evidence.has_tried_absent_nodes = true;
+  evidence.has_waited_for_absent_nodes = true;
   EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromMarkedStores);
+}
+
+TEST(CatchUpRuleTest, HalfOfTheStoresAreTooFewMarkedOnes) {
+  EXPECT_EQ(choose_catch_up_action({.node_count = 4,
+                                    .source_count = 2,
+                                    .marked_source_count = 2,
+                                    .has_waited_for_absent_nodes = true,
+                                    .has_offered_boot_record = true}),
+            kRetry);
+}
+
+TEST(CatchUpRuleTest, RecoversOnlyWithAMajority) {
+  CatchUpEvidence evidence{
+      .node_count = 4, .source_count = 1, .is_recovering = true, .has_offered_boot_record = true};
+  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
+  evidence.source_count = 2;
+  EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromRemainingNodes);
 }
 
 TEST(CatchUpRuleTest, NeverFinishesWithoutABootRecord) {
@@ -47,14 +64,14 @@ TEST(CatchUpRuleTest, NeverFinishesWithoutABootRecord) {
                                     .source_count = 2,
                                     .ready_source_count = 2,
                                     .marked_source_count = 2,
-                                    .has_tried_absent_nodes = true}),
+                                    .has_waited_for_absent_nodes = true}),
             kRetry);
 }
 
 TEST(CatchUpRuleTest, FoundsOnlyWithAnEmptyMajorityThatHasTriedTheAbsentNodes) {
   CatchUpEvidence evidence{.node_count = 5, .source_count = 2, .is_empty = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
-  evidence.has_tried_absent_nodes = true;
+  evidence.has_waited_for_absent_nodes = true;
   EXPECT_EQ(choose_catch_up_action(evidence), kWriteBootstrapHistoryFlag);
   evidence.source_count = 1;
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
@@ -77,7 +94,7 @@ TEST(CatchUpRuleTest, WritesTheFirstBootRecordOnlyWithAMarkedMajority) {
 TEST(CatchUpRuleTest, NodeThatHasRenamedACorruptStoreNeverFounds) {
   CatchUpEvidence evidence{.node_count = 3,
                            .source_count = 1,
-                           .has_tried_absent_nodes = true,
+                           .has_waited_for_absent_nodes = true,
                            .is_empty = true,
                            .has_corrupt_store = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);

@@ -1,5 +1,6 @@
 // One test per rule of the catch-up protocol (docs/job-records.md).
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -29,6 +30,28 @@ class CatchUpTest : public testing::Test {
 
   void start_nodes(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) cluster_.simulator.start_node(node);
+  }
+
+  // Precondition: the nodes are down.
+  void start_after_reboot(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) cluster_.get_store(node).erase_note();
+    start_nodes(nodes);
+  }
+
+  // Expects nodes 1 and 2 to wait until node 0, which holds the job, starts.
+  void expect_wait_for_node_0(const std::string& job_id) {
+    EXPECT_FALSE(wait_for_health(1, 30s));
+    for (const NodeId node : {1, 2}) {
+      EXPECT_THAT(std::get<ServiceError>(cluster_.get_job(node, job_id)).message,
+                  testing::HasSubstr("`neroli cluster recover --dir DIR --without 0`"));
+    }
+    start_nodes({0});
+    cluster_.wait_until_healthy();
+    EXPECT_EQ(cluster_.count_holders(job_id, RecordState::kComplete), 3);
+  }
+
+  void recover_without_node_0() {
+    for (const NodeId node : {1, 2}) cluster_.get_service(node).recover_without_nodes({0});
   }
 
   bool wait_for_health(NodeId node, Duration timeout) {
@@ -61,7 +84,8 @@ class CatchUpTest : public testing::Test {
       cluster_.simulator.crash_node(node);
       ReplicaState state = read_state(node);
       state.boot_table.set_record(1, {state.boot_table.get_record(1).store_number + 1, 0});
-      apply_update(cluster_.get_store(node), {state, {}, {}});
+      const StoreDigests digests{load_store(cluster_.get_store(node), 3).index.get_root_digest()};
+      apply_update(cluster_.get_store(node), {state, {}, {}, digests});
       cluster_.simulator.start_node(node);
     }
     ASSERT_TRUE(wait_for_health(0, 15s) && wait_for_health(2, 15s));
@@ -128,29 +152,102 @@ TEST_F(CatchUpTest, StoreThatDropsACorruptRecordStaysUnmarkedAcrossARestart) {
   EXPECT_FALSE(wait_for_health(1, 15s));
 }
 
-TEST_F(CatchUpTest, MarkedStoresWaitForALateNode) {
-  const MemoryRecordStore old_store = cluster_.get_store(1);
+TEST_F(CatchUpTest, MajorityOfRestartedProcessesStartsAlone) {
   const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(1) = old_store;
   start_nodes({1, 2});
-  EXPECT_FALSE(wait_for_health(1, 2900ms));
-  start_nodes({0});
-  ASSERT_TRUE(wait_for_health(1, 15s));
-  EXPECT_EQ(cluster_.get_stored_state(1, id), RecordState::kComplete);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_stored_state(2, id), RecordState::kComplete);
 }
 
-TEST_F(CatchUpTest, OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt) {
-  const MemoryRecordStore old_store = cluster_.get_store(1);
-  cluster_.simulator.restart_node(1);
+TEST_F(CatchUpTest, RolledBackVolumeWaitsForTheAbsentNode) {
+  cluster_.solve_job(2, "earlier");
+  for (const bool is_rebooted : {false, true}) {
+    const MemoryRecordStore old_store = cluster_.get_store(1);
+    cluster_.simulator.crash_node(2);
+    const std::string id = cluster_.solve_job(0, is_rebooted ? "second" : "first").id;
+    stop_all_nodes();
+    cluster_.get_store(1) = old_store;
+    is_rebooted ? start_after_reboot({1, 2}) : start_nodes({1, 2});
+    expect_wait_for_node_0(id);
+  }
+}
+
+TEST_F(CatchUpTest, RolledBackMajorityWaitsForTheAbsentNode) {
+  const std::array old_stores = {cluster_.get_store(1), cluster_.get_store(2)};
+  const std::string id = cluster_.solve_job(0, "small").id;
+  cluster_.simulator.run_for(100ms);
+  stop_all_nodes();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = old_stores.at(node - 1);
+  start_nodes({1, 2});
+  expect_wait_for_node_0(id);
+}
+
+TEST_F(CatchUpTest, StaleNoteIsOutrankedByTheProcessThatRanOnAnotherHost) {
+  cluster_.solve_job(2, "earlier");
+  cluster_.simulator.crash_node(1);
+  MemoryRecordStore first_host_store = cluster_.get_store(1);
+  start_after_reboot({1});
   cluster_.wait_until_healthy();
   const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(1) = old_store;
+  cluster_.get_store(1) = first_host_store;
+  cluster_.get_store(1).write_note(first_host_store.read_note());
+  ASSERT_TRUE(read_state(1).has_complete_history);
   start_nodes({1, 2});
-  EXPECT_FALSE(wait_for_health(1, 30s));
-  EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+  expect_wait_for_node_0(id);
+}
+
+TEST_F(CatchUpTest, CrashBetweenASyncAndItsNoteKeepsTheMark) {
+  std::size_t check_count = 0;
+  cluster_.get_store(1).before_note_write = [&] {
+    EXPECT_TRUE(read_state(1).has_complete_history);
+    ++check_count;
+  };
+  cluster_.solve_job(1, "small");
+  cluster_.simulator.restart_node(2);
+  cluster_.wait_until_healthy();
+  EXPECT_GT(check_count, 2);
+}
+
+TEST_F(CatchUpTest, AbsentNodeThatReturnsEmptyEndsTheWait) {
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(0) = {};
+  start_after_reboot({1, 2});
+  expect_wait_for_node_0(id);
+}
+
+TEST_F(CatchUpTest, RecoveryMergesANamedNodeThatReturns) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = old_store;
+  start_after_reboot({1, 2});
+  recover_without_node_0();
+  cluster_.wait_until_healthy();
+  const std::string later_id = cluster_.solve_job(1, "later").id;
   start_nodes({0});
   cluster_.wait_until_healthy();
+  cluster_.simulator.run_for(10s);
   EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+  EXPECT_EQ(cluster_.count_holders(later_id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, RecoveryAppliesOnce) {
+  solve_without_node_2_and_stop();
+  start_after_reboot({1, 2});
+  recover_without_node_0();
+  cluster_.wait_until_healthy();
+  recover_without_node_0();  // Ready nodes ignore it.
+  cluster_.get_store(1).corrupt_store();
+  cluster_.simulator.run_for(300ms);
+  EXPECT_FALSE(wait_for_health(1, 60s));
+}
+
+TEST_F(CatchUpTest, RecoveryExpires) {
+  const std::string id = solve_without_node_2_and_stop();
+  start_after_reboot({1});
+  cluster_.get_service(1).recover_without_nodes({0});
+  cluster_.simulator.run_for(30s);
+  start_after_reboot({2});
+  expect_wait_for_node_0(id);
 }
 
 // All nodes are live, but node 0, which holds the job, cannot be a source.
@@ -169,20 +266,6 @@ TEST_F(CatchUpTest, OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs) {
   EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
 }
 
-// Node 1 sees two ready nodes, and all nodes stop once it has written to its store.
-TEST_F(CatchUpTest, OldStoreLosesItsMarkInAnInterruptedRestart) {
-  const MemoryRecordStore old_store = cluster_.get_store(1);
-  const BootRecord old_record = read_state(1).boot_table.get_record(1);
-  cluster_.simulator.restart_node(1);
-  cluster_.wait_until_healthy();
-  cluster_.simulator.crash_node(1);
-  cluster_.get_store(1) = old_store;
-  start_nodes({1});
-  ASSERT_TRUE(cluster_.simulator.run_until(
-      [&] { return read_state(1).boot_table.get_record(1) != old_record; }, 15s));
-  EXPECT_FALSE(read_state(1).has_complete_history);
-}
-
 TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
   const MemoryRecordStore old_store = cluster_.get_store(1);
   cluster_.wipe_node(1);
@@ -193,21 +276,6 @@ TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
   start_nodes({1});
   EXPECT_TRUE(wait_for_health(1, 3s));
   EXPECT_EQ(get_probe_counts()["records_process_superseded"], superseded_count);
-}
-
-// Node 0 cannot sync a boot record, so only a relay merges its records.
-TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheReplicaQueryCannotCount) {
-  const MemoryRecordStore old_store = cluster_.get_store(1);
-  const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(1) = old_store;
-  // Without boot records, even a replica query that only compares them needs a write of node 0.
-  ReplicaState state = read_state(0);
-  for (const NodeId node : {0, 1, 2}) state.boot_table.set_record(node, {});
-  apply_update(cluster_.get_store(0), {state, {}, {}});
-  cluster_.get_store(0).set_faulty(true);
-  start_nodes({0, 1, 2});
-  ASSERT_TRUE(wait_for_health(1, 15s));
-  EXPECT_EQ(cluster_.get_stored_state(1, id), RecordState::kComplete);
 }
 
 TEST_F(CatchUpTest, SourcesSyncTheBootRecordBeforeANodeIsReady) {
@@ -410,16 +478,11 @@ TEST_F(CatchUpTest, ClusterWithoutJobsIsNotBootstrappedAgain) {
   EXPECT_FALSE(wait_for_health(1, 30s));
 }
 
-TEST_F(CatchUpTest, StoresOfRelease030ReturnWithoutTheMinority) {
+TEST_F(CatchUpTest, StoresOfRelease030NeedAllNodes) {
   const std::string id = solve_without_node_2_and_stop();
-  const StoredRecord row = cluster_.get_store(0).read_record(parse_job_id(id).value()).value();
-  for (const NodeId node : {0, 1}) {
-    cluster_.get_store(node) = {};
-    cluster_.get_store(node).write_records({row});
-  }
-  start_nodes({0, 1});
-  cluster_.wait_until_healthy();
-  EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node).erase_replica_state();
+  start_after_reboot({1, 2});
+  expect_wait_for_node_0(id);
 }
 
 TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {

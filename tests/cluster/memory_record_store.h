@@ -10,6 +10,7 @@
 namespace neroli {
 
 // A job store in memory. It outlives the processes of its node, and a copy of it is an old disk.
+// Assigning such a copy replaces the disk, and leaves the note of the host.
 class MemoryRecordStore final : public RecordStore {
  public:
   // Every write to a faulty store throws StorageError.
@@ -18,6 +19,8 @@ class MemoryRecordStore final : public RecordStore {
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   // Every access by a node throws CorruptDataError until salvage_files, which saves no record.
   void corrupt_store() { is_corrupt_ = true; }
+  // Loses the note, as a reboot of the host does.
+  void erase_note() { note_.bytes.clear(); }
   // Leaves the store as release 0.3.0 would have written it.
   void erase_replica_state() { replica_state_.reset(); }
   [[nodiscard]] bool has_records() const { return !records_.empty(); }
@@ -82,6 +85,13 @@ class MemoryRecordStore final : public RecordStore {
     replica_state_ = bytes;
   }
 
+  std::string read_note() override { return note_.bytes; }
+
+  void write_note(const std::string& bytes) override {
+    if (before_note_write) before_note_write();
+    note_.bytes = bytes;
+  }
+
   void verify_files() override {
     if (is_unreadable_) throw StorageError("the simulated job store is unreadable");
     if (is_corrupt_) throw CorruptDataError("the simulated job store is corrupt");
@@ -106,11 +116,23 @@ class MemoryRecordStore final : public RecordStore {
     is_corrupt_ = false;
   }
 
+  std::function<void()> before_note_write;
+
  private:
+  struct Note {
+    Note() = default;
+    Note(const Note&) = default;
+    // NOLINTNEXTLINE(cert-oop54-cpp): it changes nothing.
+    Note& operator=(const Note& /*other*/) { return *this; }
+
+    std::string bytes;
+  };
+
   void require_writable() const {
     if (is_faulty_) throw StorageError("the simulated job store is faulty");
   }
 
+  Note note_;
   std::optional<std::string> replica_state_;
   std::map<JobId, StoredRecord> records_;
   std::map<std::uint64_t, JobId> solved_ids_;

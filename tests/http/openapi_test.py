@@ -227,6 +227,12 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual([entry["status"] for entry in reply], [202, 202, 400, 400, 400, 400])
         self.assertEqual(reply[0]["job"]["max_positions"], counts[0])
 
+    def test_recovery_takes_a_minority_of_the_node_ids(self):
+        reply = self.call_api("POST", "/v1/cluster/recover", 200, {"without": [2, 2]})
+        self.assertEqual(reply, {"without": [2]})
+        for node_ids in ([], [3], [-1], ["1"], [2**32], [1, 2], 1):
+            self.call_api("POST", "/v1/cluster/recover", 400, {"without": node_ids})
+
     def test_minority_accepts_nothing(self):
         self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)
         for process in self.processes[1:]:

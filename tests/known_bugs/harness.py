@@ -4,13 +4,11 @@ The ports are fixed and nothing is cleaned up, so run a script only through expe
 """
 
 import argparse
-import contextlib
 import http.client
 import json
 import os
 import re
 import signal
-import sqlite3
 import subprocess
 import sys
 import tempfile
@@ -89,20 +87,6 @@ def solve_puzzle(puzzle, *options):
     return json.loads(process.stdout)
 
 
-def restore_files(contents):
-    """Changes only contents, as the rollback of a volume does: inodes and other files stay."""
-    for path, content in contents.items():
-        path.write_bytes(content)
-
-
-def convert_store_to_version_2(data_directory):
-    """Gives a stopped node's store the format of release 0.4.0. The database keeps its inode."""
-    with contextlib.closing(sqlite3.connect(data_directory / "jobs.db")) as database:
-        database.executescript("DROP TABLE format_version_3; PRAGMA user_version = 2")
-    for name in ("jobs.db-meta", "jobs.db-origin"):
-        (data_directory / name).unlink()
-
-
 class Cluster:
     """Starts one node for each --memory value of `memory_sizes`."""
 
@@ -120,13 +104,6 @@ class Cluster:
 
     def get_data_directory(self, node_id):
         return self.directory / f"data-{node_id}"
-
-    def read_store_files(self, node_id):
-        paths = [
-            self.get_data_directory(node_id) / name
-            for name in ("jobs.db", "jobs.db-wal", "jobs.db-meta")
-        ]
-        return {path: path.read_bytes() for path in paths}
 
     def start_nodes(self, node_ids, **environment):
         for node_id in node_ids:

@@ -8,18 +8,10 @@ constexpr Duration kRecoveryDelay = 1s;
 
 }  // namespace
 
-RecordLoss get_record_loss(FaultKind kind) {
-  switch (kind) {
-    case FaultKind::kEmptyDisk:
-    case FaultKind::kRecordDamage:
-    case FaultKind::kCorruptRecordStore:
-      return RecordLoss::kDetectable;
-    case FaultKind::kOldDisk:
-    case FaultKind::kRecordStoreRollback:
-      return RecordLoss::kRollback;
-    default:
-      return RecordLoss::kNone;
-  }
+bool loses_records(FaultKind kind) {
+  return kind == FaultKind::kEmptyDisk || kind == FaultKind::kRecordDamage ||
+         kind == FaultKind::kCorruptRecordStore || kind == FaultKind::kOldDisk ||
+         kind == FaultKind::kRecordStoreRollback;
 }
 
 FaultBudget::FaultBudget(Cluster& cluster)
@@ -29,30 +21,33 @@ FaultBudget::FaultBudget(Cluster& cluster)
   }
 }
 
-bool FaultBudget::permits_fault(const std::vector<NodeId>& nodes, RecordLoss loss,
+bool FaultBudget::permits_fault(const std::vector<NodeId>& nodes, bool has_record_loss,
                                 bool may_affect_majority) const {
-  if (!may_affect_majority || loss == RecordLoss::kRollback || !rolled_back_nodes_.empty()) {
-    return is_minority(affected_nodes_, nodes, has_stored_job_);
-  }
-  return loss == RecordLoss::kNone || is_minority(cluster_.stale_nodes, nodes, has_stored_job_);
+  if (!may_affect_majority) return is_minority(affected_nodes_, nodes, has_stored_job_);
+  return !has_record_loss || is_minority(cluster_.stale_nodes, nodes, has_stored_job_);
 }
 
 bool FaultBudget::permits_permanent_fault(const std::vector<NodeId>& nodes) const {
   return is_minority(cluster_.stale_nodes, nodes, /*counts_new_nodes=*/true);
 }
 
+bool FaultBudget::needs_operator(const std::vector<NodeId>& nodes) const {
+  std::set<NodeId> unmarked_nodes = rebooted_nodes_;
+  unmarked_nodes.insert(cluster_.stale_nodes.begin(), cluster_.stale_nodes.end());
+  return !nodes.empty() && !is_minority(unmarked_nodes, nodes, /*counts_new_nodes=*/true);
+}
+
 bool FaultBudget::has_active_fault(NodeId node_id) const {
   return fault_end_times_[node_id] == Duration::max();
 }
 
-void FaultBudget::record_fault_start(const std::vector<NodeId>& nodes, RecordLoss loss) {
+void FaultBudget::record_fault_start(const std::vector<NodeId>& nodes, bool has_record_loss) {
   for (const NodeId node_id : nodes) {
     fault_end_times_[node_id] = Duration::max();
     affected_nodes_.insert(node_id);
-    if (loss == RecordLoss::kNone) continue;
+    if (!has_record_loss) continue;
     cluster_.stale_nodes.insert(node_id);
     cluster_.record_loss_times[node_id] = cluster_.simulator.get_time();
-    if (loss == RecordLoss::kRollback) rolled_back_nodes_.insert(node_id);
   }
 }
 
@@ -68,11 +63,9 @@ void FaultBudget::release_recovered_nodes() {
   const auto has_recovered = [this](NodeId node_id) {
     return !has_active_fault(node_id) && cluster_.is_healthy(node_id);
   };
-  for (std::set<NodeId>* nodes : {&new_nodes_, &cluster_.stale_nodes, &rolled_back_nodes_}) {
+  for (std::set<NodeId>* nodes : {&new_nodes_, &cluster_.stale_nodes, &rebooted_nodes_}) {
     std::erase_if(*nodes, has_recovered);
   }
-  // A catch-up takes time, and every node that is absent during a part of it counts.
-  if (!rolled_back_nodes_.empty()) return;
   std::erase_if(affected_nodes_, [&](NodeId node_id) {
     return fault_end_times_[node_id] <= cluster_.simulator.get_time() - kRecoveryDelay &&
            has_recovered(node_id);

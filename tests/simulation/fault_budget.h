@@ -7,31 +7,28 @@
 
 namespace neroli::simulation {
 
-// What a fault does to the job records of its nodes.
-enum class RecordLoss : std::uint8_t {
-  kNone,
-  kDetectable,  // The store is empty or corrupt.
-  kRollback,    // The store is an earlier, valid copy.
-};
-
-RecordLoss get_record_loss(FaultKind kind);
+// True if a fault leaves its nodes with an empty, corrupt or earlier job store.
+bool loses_records(FaultKind kind);
 
 // Decides which faults the fault model of docs/guarantees.md permits:
 // - The nodes that have lost records and have not been healthy since are a minority. Once a job
 //   exists, so are they together with the nodes that have never been healthy.
-// - While a store is rolled back, all affected nodes together are a minority. A node is affected
-//   from the start of a fault until it is healthy after the fault's end.
+// - Unless a fault may affect a majority, so are all affected nodes. A node is affected from the
+//   start of a fault until it is healthy after the fault's end.
 class FaultBudget {
  public:
   explicit FaultBudget(Cluster& cluster);
 
-  [[nodiscard]] bool permits_fault(const std::vector<NodeId>& nodes, RecordLoss loss,
+  [[nodiscard]] bool permits_fault(const std::vector<NodeId>& nodes, bool has_record_loss,
                                    bool may_affect_majority) const;
   // Returns true if the other nodes must make progress while `nodes` stay faulty.
   [[nodiscard]] bool permits_permanent_fault(const std::vector<NodeId>& nodes) const;
+  // Returns true if that progress needs `cluster recover`, because too many nodes have rebooted.
+  [[nodiscard]] bool needs_operator(const std::vector<NodeId>& nodes) const;
   [[nodiscard]] bool has_active_fault(NodeId node_id) const;
 
-  void record_fault_start(const std::vector<NodeId>& nodes, RecordLoss loss);
+  void record_fault_start(const std::vector<NodeId>& nodes, bool has_record_loss);
+  void record_reboot(NodeId node_id) { rebooted_nodes_.insert(node_id); }
   void record_fault_end(const std::vector<NodeId>& nodes);
   // Returns the nodes that are healthy again to the budget, and updates Cluster::stale_nodes.
   void release_recovered_nodes();
@@ -41,8 +38,8 @@ class FaultBudget {
                                  bool counts_new_nodes) const;
 
   Cluster& cluster_;
-  std::set<NodeId> new_nodes_;  // They have never been healthy.
-  std::set<NodeId> rolled_back_nodes_;
+  std::set<NodeId> new_nodes_;       // They have never been healthy.
+  std::set<NodeId> rebooted_nodes_;  // They have not been healthy since.
   std::set<NodeId> affected_nodes_;
   std::vector<Duration> fault_end_times_;  // By node.
   bool has_stored_job_ = false;

@@ -66,6 +66,16 @@ void FaultInjector::end_faults(bool keeps_minority_faults) {
       end_fault(fault_id);
     }
   }
+  omitted_nodes_ = budget_.needs_operator(faulty_nodes) ? faulty_nodes : std::vector<NodeId>{};
+}
+
+void FaultInjector::recover_without_faulty_nodes() {
+  if (omitted_nodes_.empty()) return;
+  for (const NodeId node_id : list_nodes_except(cluster_.get_node_count(), omitted_nodes_)) {
+    if (!cluster_.is_responsive(node_id)) continue;
+    cluster_.get_service(node_id).recover_without_nodes(
+        {omitted_nodes_.begin(), omitted_nodes_.end()});
+  }
 }
 
 void FaultInjector::schedule_timed_fault() {
@@ -154,16 +164,16 @@ void FaultInjector::inject_fault(NodeId node_id, NodeId peer_id) {
   if (random_.draw_boolean(0.5)) save_backup(peer_id);
   const FaultKind kind = random_.draw_element(scenario_.fault_kinds);
   const std::vector<NodeId> nodes = draw_targets(kind, node_id, peer_id);
-  const RecordLoss loss = get_record_loss(kind);
+  const bool has_record_loss = loses_records(kind);
   const bool may_affect_majority =
       scenario_.allows_majority_faults || kind == FaultKind::kTotalPowerLoss;
-  if (nodes.empty() || !budget_.permits_fault(nodes, loss, may_affect_majority)) return;
+  if (nodes.empty() || !budget_.permits_fault(nodes, has_record_loss, may_affect_majority)) return;
 
   const Duration duration = draw_fault_duration(kind);
   record_probe(get_fault_name(kind));
   spdlog::info("FAULT {}: {} on nodes [{}] for {}", next_fault_id_, get_fault_name(kind),
                fmt::join(nodes, " "), std::chrono::floor<std::chrono::milliseconds>(duration));
-  budget_.record_fault_start(nodes, loss);
+  budget_.record_fault_start(nodes, has_record_loss);
   ++fault_count_;
   active_faults_[next_fault_id_] = {nodes, start_fault(kind, nodes)};
   if (kind == FaultKind::kHungRecordStore || kind == FaultKind::kUnreadableRecordStore) {
@@ -189,12 +199,12 @@ Duration FaultInjector::draw_fault_duration(FaultKind kind) {
   // A straggler is retired only after several rounds.
   if (kind == FaultKind::kSlowLinks) return draw_log_uniform(random_, 2s, 30s);
   const FaultTrigger trigger = scenario_.fault_trigger;
-  const bool loses_records = get_record_loss(kind) != RecordLoss::kNone;
   if (trigger == FaultTrigger::kAllHealthy) {
-    return loses_records || kind == FaultKind::kTotalPowerLoss ? draw_log_uniform(random_, 1ms, 4s)
-                                                               : random_.draw_duration(100ms, 10s);
+    return loses_records(kind) || kind == FaultKind::kTotalPowerLoss
+               ? draw_log_uniform(random_, 1ms, 4s)
+               : random_.draw_duration(100ms, 10s);
   }
-  const bool is_short = trigger == FaultTrigger::kSlowWrite && loses_records;
+  const bool is_short = trigger == FaultTrigger::kSlowWrite && loses_records(kind);
   return draw_log_uniform(random_, 100us, is_short ? 20ms : 30s);
 }
 
@@ -307,11 +317,8 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     default:
       break;
   }
-  if (kind == FaultKind::kCrash || (kind != FaultKind::kPowerOff && random_.draw_boolean(0.5))) {
-    simulator_.crash_node(node_id);
-  } else {
-    simulator_.power_off_node(node_id);
-  }
+  stop_node(node_id, kind == FaultKind::kPowerOff ||
+                         (kind != FaultKind::kCrash && random_.draw_boolean(0.5)));
   if (kind == FaultKind::kEmptyDisk) replace_disk(node_id, {});
   if (kind == FaultKind::kOldDisk) replace_disk(node_id, backups_[node_id]);
   return [=, this] { simulator_.start_node(node_id); };
@@ -388,6 +395,13 @@ void FaultInjector::replace_disk(NodeId node_id, const Backup& backup) {
   cluster_.stores[node_id] = backup.records;
 }
 
+void FaultInjector::stop_node(NodeId node_id, bool is_rebooted) {
+  if (!is_rebooted) return simulator_.crash_node(node_id);
+  simulator_.power_off_node(node_id);
+  cluster_.stores[node_id].erase_note();
+  budget_.record_reboot(node_id);
+}
+
 // Precondition: all nodes are stopped. An empty store of release 0.3.0 counts as a lost disk.
 void FaultInjector::prepare_upgrade() {
   if (!cluster_.stale_nodes.empty() ||
@@ -400,25 +414,29 @@ void FaultInjector::prepare_upgrade() {
   for (auto& [node_id, backup] : backups_) backup.records.erase_replica_state();
 }
 
-// The first nodes lose their disks. Some nodes return at once, and the others up to 10 s later.
+// All hosts reboot, or only the processes crash. The first nodes lose or roll back their disks.
+// Some nodes return at once, and the others up to 10 s later.
 std::function<void()> FaultInjector::cut_all_power(const std::vector<NodeId>& nodes) {
-  for (const NodeId node_id : nodes) simulator_.power_off_node(node_id);
-  if (nodes.size() == cluster_.get_node_count() && random_.draw_boolean(0.2)) prepare_upgrade();
+  const bool is_rebooted = random_.draw_boolean(0.6);
+  for (const NodeId node_id : nodes) stop_node(node_id, is_rebooted);
+  if (is_rebooted && nodes.size() == cluster_.get_node_count() && random_.draw_boolean(0.3))
+    prepare_upgrade();
   for (const NodeId node_id : nodes) {
     if (random_.draw_boolean(0.4) ||
-        !budget_.permits_fault({node_id}, RecordLoss::kDetectable, /*may_affect_majority=*/true)) {
+        !budget_.permits_fault({node_id}, /*has_record_loss=*/true, /*may_affect_majority=*/true)) {
       break;
     }
-    spdlog::info("node {} loses its disk", node_id);
-    budget_.record_fault_start({node_id}, RecordLoss::kDetectable);
-    replace_disk(node_id, {});
+    const bool is_rolled_back = random_.draw_boolean(0.5);
+    spdlog::info("node {} loses its disk: is_rolled_back={}", node_id, is_rolled_back);
+    budget_.record_fault_start({node_id}, /*has_record_loss=*/true);
+    replace_disk(node_id, is_rolled_back ? backups_[node_id] : Backup{});
   }
   return [this, nodes] {
     for (const NodeId node_id : nodes) {
       const bool is_late = is_injecting_ && random_.draw_boolean(0.4);
       const Duration delay = random_.draw_duration({}, is_late ? 10s : 0s);
       const std::uint64_t fault_id = next_fault_id_++;
-      budget_.record_fault_start({node_id}, RecordLoss::kNone);
+      budget_.record_fault_start({node_id}, /*has_record_loss=*/false);
       active_faults_[fault_id] = {{node_id}, [=, this] { simulator_.start_node(node_id); }};
       if (delay == Duration{}) {
         end_fault(fault_id);

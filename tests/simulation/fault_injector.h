@@ -20,6 +20,8 @@ class FaultInjector {
   void stop_injection();
   // Ends the active faults. If keeps_minority_faults, it keeps as many as affect only a minority.
   void end_faults(bool keeps_minority_faults);
+  // Runs `cluster recover` if the faults that end_faults has kept make the other nodes wait.
+  void recover_without_faulty_nodes();
   FaultBudget& get_budget() { return budget_; }
   [[nodiscard]] std::size_t get_fault_count() const { return fault_count_; }
 
@@ -48,6 +50,7 @@ class FaultInjector {
                                   const std::vector<NodeId>& other_side);
   std::function<void()> cut_all_power(const std::vector<NodeId>& nodes);
   void zero_log_files(NodeId node_id);
+  void stop_node(NodeId node_id, bool is_rebooted);
   void prepare_upgrade();
   void save_backup(NodeId node_id);
   void replace_disk(NodeId node_id, const Backup& backup);
@@ -74,6 +77,7 @@ class FaultInjector {
   std::optional<std::size_t> next_frame_copy_count_;
   bool is_routed_run_loss_due_ = false;
   std::map<NodeId, Backup> backups_;
+  std::vector<NodeId> omitted_nodes_;  // The operator names them in `cluster recover`.
 };
 
 }  // namespace neroli::simulation

@@ -73,6 +73,7 @@ class SeedRun {
     injector.end_faults(scenario_.keeps_minority_faults);
     clients.stop_random_requests();
     wait_until("every job ends", kLivenessTimeout, [&] {
+      injector.recover_without_faulty_nodes();
       const NodeId node_id = draw_node();
       if (!injector.get_budget().has_active_fault(node_id)) clients.poll_unfinished_jobs(node_id);
       return clients.have_all_jobs_ended();

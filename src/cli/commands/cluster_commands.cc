@@ -27,33 +27,7 @@ namespace {
 using client::Json;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::chrono::seconds kHealthTimeout{120};
 constexpr std::chrono::seconds kReconnectTimeout{15};
-
-// Throws UnavailableError after kHealthTimeout.
-void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
-  const Clock::time_point deadline = Clock::now() + kHealthTimeout;
-  for (std::chrono::milliseconds delay{5};; delay = std::min(2 * delay, decltype(delay){100})) {
-    const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
-    std::vector<NodeId> pending_ids;
-    std::string detail;
-    for (std::size_t index = 0; index < statuses.size(); ++index) {
-      if (statuses[index].state == NodeState::kHealthy) continue;
-      pending_ids.push_back(node_ids[index]);
-      detail = fmt::format("node {}: {}", node_ids[index], statuses[index].detail);
-    }
-    if (pending_ids.empty()) break;
-    if (Clock::now() > deadline) {
-      throw client::UnavailableError(fmt::format("nodes {} are not healthy after {} s ({})",
-                                                 fmt::join(pending_ids, ", "),
-                                                 kHealthTimeout.count(), detail));
-    }
-    show_progress(fmt::format("waiting for {} nodes", pending_ids.size()));
-    node_ids = std::move(pending_ids);
-    std::this_thread::sleep_for(delay);
-  }
-  clear_progress();
-}
 
 // Returns how many nodes outside `excluded_ids` are in `state` or a better one.
 std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeId> excluded_ids,
@@ -214,6 +188,7 @@ ExitStatus run_cluster_up(const Options& options) {
   if (exists && !options.cluster.is_this_host)
     require_compatible_nodes(config, /*ignores_minority=*/false);
   if (!start_nodes(cluster, *create_launcher(cluster), options, node_ids)) {
+    if (exists && !options.cluster.is_this_host) warn_of_absent_nodes(config);
     return ExitStatus::kUnavailable;
   }
   if (options.cluster.is_this_host) return ExitStatus::kSuccess;

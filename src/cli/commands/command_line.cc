@@ -395,6 +395,11 @@ class CommandLineParser {
     CLI::App& status = add_command(parent, "status", run_cluster_status, "Show every node");
     CLI::App& reload = add_command(parent, "reload", run_cluster_reload,
                                    "Apply the directory's tokens, secret and certificate");
+    add_command(parent, "recover", run_cluster_recover, "End the wait for nodes that are lost")
+        .add_option("--without", cluster.node_ids, "The absent nodes, whose disks will not return")
+        ->delimiter(',')
+        ->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1))
+        ->required();
     add_credential_commands(parent);
     for (CLI::App* app : parent.get_subcommands(/*filter=*/nullptr)) {
       app->add_option("--dir", cluster.directory, "The cluster directory")->required();

@@ -17,8 +17,23 @@ constexpr Duration kMaxCatchUpRetryDelay = std::chrono::milliseconds(250);
 constexpr Duration kCatchUpSpreadPerNode = std::chrono::microseconds(500);
 // Longer than the election timeout, after which a process without heartbeats dials all nodes.
 constexpr Duration kFencePeriod = std::chrono::seconds(5);
+constexpr Duration kRecoveryTimeout = std::chrono::seconds(30);
 
 }  // namespace
+
+std::vector<NodeId> list_awaited_nodes(const RecordContext& context) {
+  const Membership& membership = context.membership;
+  const std::size_t majority_size = get_majority_size(context.environment);
+  if (!membership.get_coordinator_id() ||
+      membership.list_nodes(NodeState::kLive).size() < majority_size ||
+      membership.list_nodes(NodeState::kReady).size() >= majority_size) {
+    return {};
+  }
+  std::vector<NodeId> node_ids = list_all_nodes(context.environment);
+  std::erase_if(node_ids,
+                [&](NodeId node) { return membership.get_state(node) != NodeState::kDead; });
+  return node_ids;
+}
 
 CatchUp::CatchUp(RecordContext context, const Membership& membership)
     : context_(context), membership_(membership) {
@@ -55,12 +70,11 @@ bool CatchUp::is_fenced() const {
                                      context_.environment.clock->get_time() < fence_end_time_);
 }
 
-// A store is old if another node knows a later boot record of it, and a new record would hide that.
-// Any start compares first, because it can lose its sources and then depend on the mark.
-bool CatchUp::must_compare_boot_record() const {
-  const Replica& replica = context_.replica;
-  return !has_compared_boot_record_ && !replica.has_boot_record() &&
-         replica.has_complete_history() && !replica.is_empty();
+void CatchUp::recover_without_nodes(std::set<NodeId> node_ids) {
+  if (context_.replica.is_caught_up()) return;
+  spdlog::warn("the operator has ended the wait for node {}", fmt::join(node_ids, ", "));
+  omitted_ids_ = std::move(node_ids);
+  recovery_deadline_ = context_.environment.clock->get_time() + kRecoveryTimeout;
 }
 
 void CatchUp::extend_fence() {
@@ -97,7 +111,7 @@ void CatchUp::update_attempt() {
 
 void CatchUp::start_attempt() {
   Replica& replica = context_.replica;
-  if (replica.has_boot_record() || must_compare_boot_record() || replica.is_empty() || is_fenced())
+  if (replica.has_boot_record() || replica.is_empty() || is_fenced())
     return request_replica_query();
   replica.write_boot_record(/*is_bootstrap=*/false, bind_attempt([this](bool is_synced) {
                               is_synced ? request_replica_query() : schedule_retry();
@@ -107,15 +121,16 @@ void CatchUp::start_attempt() {
 void CatchUp::request_replica_query() {
   const NodeId self = context_.environment.node_id;
   const std::size_t node_count = context_.environment.get_node_count();
-  const bool allows_relay = has_waited_for_absent_nodes() && !must_compare_boot_record();
+  const bool has_waited = has_waited_for_absent_nodes();
+  if (context_.environment.clock->get_time() < recovery_deadline_)
+    attempt_->omitted_ids = omitted_ids_;
   BootTable own_record(node_count);
   own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
   wire::RecordRequest request;
-  request.mutable_replica_query()->set_allows_relay(allows_relay);
   *request.mutable_replica_query()->mutable_boot_records() =
       own_record.encode_differences(BootTable(node_count));
   // The request waits for the replica query in progress and then for its own.
-  Duration timeout = 3 * kReplicaQueryRoundTimeout + 2 * kAbsentNodeTimeout;
+  Duration timeout = 5 * kReplicaQueryRoundTimeout;
   if (has_ready_quorum_in_view()) {
     // The first reply can be lost on a connection to the previous process, so it is awaited less.
     timeout = (has_requested_replica_query_ ? 3 : 1) * kReplicaQueryRoundTimeout;
@@ -124,16 +139,16 @@ void CatchUp::request_replica_query() {
   attempt_->querier_id = get_querier_id();
   context_.gatherer.gather_replies(
       {GatherService::kRecords, {get_querier_id()}, request.SerializeAsString(), timeout},
-      bind_attempt([this, node_count, allows_relay](const GatherReplies& replies) {
+      bind_attempt([this, node_count, has_waited](const GatherReplies& replies) {
         attempt_->querier_id.reset();
         if (replies.empty()) return schedule_retry();
         const auto reply = parse_message<wire::RecordReply>(replies.begin()->second.payload);
         merge_replica_query(decode_summary_result(reply, node_count),
-                            allows_relay && reply.has_tried_absent_nodes());
+                            has_waited && reply.may_omit_absent_nodes());
       }));
 }
 
-void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool has_tried_absent_nodes) {
+void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_omit_absent_nodes) {
   const NodeId self = context_.environment.node_id;
   const auto own_summary = replica_query.summaries.find(self);
   if (own_summary == replica_query.summaries.end()) {
@@ -149,9 +164,6 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool has_t
     if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);
     return schedule_retry();
   }
-  if (replica_query.summaries.size() >= get_majority_size(context_.environment)) {
-    has_compared_boot_record_ = true;
-  }
   const auto count_sources = [=, this](ReplicaSummaries sources) {
     const Replica& replica = context_.replica;
     const bool is_merge_complete = sources.size() == replica_query.summaries.size();
@@ -160,12 +172,18 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool has_t
       return node == self ||
              replica_query.boot_table.get_record(node) < replica.get_boot_table().get_record(node);
     });
+    const auto is_accounted_for = [&](NodeId node) {
+      return node == self || sources.contains(node) || attempt_->omitted_ids.contains(node);
+    };
     apply_rule(
         {.node_count = context_.environment.get_node_count(),
          .source_count = sources.size(),
          .ready_source_count = count_summaries(sources, &ReplicaSummary::is_ready),
          .marked_source_count = count_summaries(sources, &ReplicaSummary::has_complete_history),
-         .has_tried_absent_nodes = has_tried_absent_nodes && is_merge_complete,
+         .has_waited_for_absent_nodes = may_omit_absent_nodes && is_merge_complete,
+         .is_recovering =
+             is_merge_complete &&
+             std::ranges::all_of(list_all_nodes(context_.environment), is_accounted_for),
          .has_offered_boot_record = replica.has_boot_record(),
          .has_complete_history = replica.has_complete_history(),
          .is_empty = replica.is_empty(),
@@ -204,6 +222,9 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
     case CatchUpAction::kFinishFromMarkedStores:
       record_probe("catch_up_from_marked_stores");
       break;
+    case CatchUpAction::kFinishFromRemainingNodes:
+      record_probe("catch_up_from_remaining_nodes");
+      break;
   }
   replica.write_mark(bind_attempt([this, store_count = evidence.source_count + 1](bool is_synced) {
     if (!is_synced) return schedule_retry();
@@ -211,6 +232,7 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
                  context_.metrics.record_count);
     attempt_.reset();
     retry_delay_ = {};
+    omitted_ids_.clear();
     context_.replica.mark_caught_up();
   }));
 }

@@ -4,12 +4,17 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "cluster/membership/membership.h"
 #include "cluster/replication/catch_up_rule.h"
 #include "cluster/replication/replica_summary.h"
 
 namespace neroli {
+
+// Returns the absent nodes while a live majority has too few ready nodes, and otherwise none.
+std::vector<NodeId> list_awaited_nodes(const RecordContext& context);
 
 // Makes this node's replica ready after a start or a reset. Each attempt writes a boot record if
 // one is due, requests a replica query, merges its replicas and applies choose_catch_up_action.
@@ -23,11 +28,15 @@ class CatchUp {
   // Abandons an obsolete attempt, and starts one if it is needed and can succeed in the current
   // view. Call it whenever the view or the replica's readiness changes.
   void update_attempt();
+  // Unless the replica has caught up, the replica queries of the next 30 s need not reach
+  // `node_ids`. That ends with the catch-up, because those nodes can then return and store jobs.
+  void recover_without_nodes(std::set<NodeId> node_ids);
 
  private:
   struct Attempt {
     BootId boot_id = 0;                // Of the replica.
     std::optional<NodeId> querier_id;  // Set while the replica query is awaited.
+    std::set<NodeId> omitted_ids;      // By recover_without_nodes.
     std::unique_ptr<Timer> timer;
   };
 
@@ -39,11 +48,10 @@ class CatchUp {
   [[nodiscard]] bool has_ready_quorum_in_view() const;
   [[nodiscard]] bool has_waited_for_absent_nodes() const;
   [[nodiscard]] bool is_fenced() const;
-  [[nodiscard]] bool must_compare_boot_record() const;
   void extend_fence();
   void start_attempt();
   void request_replica_query();
-  void merge_replica_query(const SummaryResult& replica_query, bool has_tried_absent_nodes);
+  void merge_replica_query(const SummaryResult& replica_query, bool may_omit_absent_nodes);
   void apply_rule(const CatchUpEvidence& evidence);
   void schedule_retry();
   void end_attempt();
@@ -55,7 +63,8 @@ class CatchUp {
   std::unique_ptr<Timer> absent_node_timer_;
   std::optional<BootId> queried_boot_id_;  // Of the replica that last answered for this node ID.
   std::optional<BootId> refused_boot_id_;  // Under which kRefuseNewCluster was last logged.
-  bool has_compared_boot_record_ = false;  // With a majority, since the start of the process.
+  std::set<NodeId> omitted_ids_;
+  TimePoint recovery_deadline_;
   bool has_requested_replica_query_ = false;
   TimePoint fence_end_time_;
   Duration retry_delay_{};

@@ -8,7 +8,8 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
   const std::size_t store_count = evidence.source_count + 1;
   const std::size_t marked_count =
       evidence.marked_source_count + (evidence.has_complete_history ? 1 : 0);
-  const bool has_all_nodes = store_count == evidence.node_count;
+  const bool has_all_nodes = store_count == evidence.node_count ||
+                             (evidence.is_recovering && store_count >= majority_size);
 
   if (evidence.has_corrupt_store && has_all_nodes && !evidence.has_job_records) {
     // The marks of a minority without boot records are those of empty bootstrapping nodes.
@@ -17,14 +18,15 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
   }
   if (evidence.has_offered_boot_record) {
     if (evidence.ready_source_count >= quorum_size) return CatchUpAction::kFinishFromReadyNodes;
-    if (has_all_nodes) return CatchUpAction::kFinishFromAllNodes;
-    if (evidence.has_tried_absent_nodes && marked_count >= quorum_size) {
+    if (store_count == evidence.node_count) return CatchUpAction::kFinishFromAllNodes;
+    if (evidence.has_waited_for_absent_nodes && marked_count >= majority_size) {
       return CatchUpAction::kFinishFromMarkedStores;
     }
+    if (has_all_nodes) return CatchUpAction::kFinishFromRemainingNodes;
   }
   if (!evidence.is_empty || evidence.has_corrupt_store) return CatchUpAction::kRetry;
   const bool may_bootstrap =
-      has_all_nodes || (evidence.has_tried_absent_nodes && store_count >= majority_size);
+      has_all_nodes || (evidence.has_waited_for_absent_nodes && store_count >= majority_size);
   if (!evidence.has_complete_history && !may_bootstrap) return CatchUpAction::kRetry;
   // A boot record ends the bootstrap on every store that it reaches, so a majority is marked first.
   if (evidence.marked_source_count + 1 >= majority_size) {

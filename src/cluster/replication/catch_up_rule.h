@@ -17,8 +17,10 @@ struct CatchUpEvidence {
   std::size_t source_count = 0;
   std::size_t ready_source_count = 0;
   std::size_t marked_source_count = 0;
-  // This node and every source have tried the absent nodes, and all answers are merged.
-  bool has_tried_absent_nodes = false;
+  // The absent nodes have had time to start, and every node that has answered is merged.
+  bool has_waited_for_absent_nodes = false;
+  // The operator has named every other node that is no source in `neroli cluster recover`.
+  bool is_recovering = false;
   bool has_offered_boot_record = false;
   bool has_complete_history = false;
   bool is_empty = false;  // The store has neither job records nor boot records.
@@ -34,6 +36,7 @@ enum class CatchUpAction : std::uint8_t {
   kFinishFromReadyNodes,
   kFinishFromAllNodes,
   kFinishFromMarkedStores,
+  kFinishFromRemainingNodes,
   // The two steps that found a cluster. The node stays unready.
   kWriteBootstrapHistoryFlag,
   kWriteBootstrapBootRecord,  // With the mark, if the store lacks it.

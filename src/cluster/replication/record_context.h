@@ -7,12 +7,15 @@
 
 namespace neroli {
 
+class Membership;
+
 // What the record protocols of one node share.
 struct RecordContext {
   Environment& environment;
   Gatherer& gatherer;
   TimerSet& timers;
   Replica& replica;
+  const Membership& membership;
   JobMetrics& metrics;
 };
 

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/probe.h"
 #include "cluster/replication/record_exchange.h"
 
 namespace neroli {
@@ -177,7 +176,6 @@ void RecordServer::answer_request(wire::RecordRequest request,
 void RecordServer::answer_summary(const wire::SummaryRequest& request,
                                   const SendReply& send_reply) {
   Replica& replica = context_.replica;
-  const std::size_t node_count = context_.environment.get_node_count();
   const BootTable request_table = replica.get_boot_table().overlay_records(request.boot_records());
   const auto send_summary = [&replica, request_table, send_reply](bool has_succeeded) {
     wire::RecordReply reply;
@@ -187,33 +185,7 @@ void RecordServer::answer_summary(const wire::SummaryRequest& request,
     *reply.mutable_boot_records() = replica.get_boot_table().encode_differences(request_table);
     send_reply(std::move(reply));
   };
-  std::vector<NodeId> targets(request.relay_targets().begin(), request.relay_targets().end());
-  std::erase_if(targets, [node_count](NodeId node) { return node >= node_count; });
-  replica.merge_boot_table(request_table, [this, targets, send_summary](bool is_synced) {
-    if (!is_synced || targets.empty()) return send_summary(is_synced);
-    relay_summary_request(targets, send_summary);
-  });
-}
-
-void RecordServer::relay_summary_request(std::vector<NodeId> targets,
-                                         const SyncCallback& callback) {
-  const auto merge_answers = [this, callback](const SummaryResult& result) {
-    if (result.summaries.empty()) return callback(true);
-    // A long transfer outlasts its replica query, and the next replica queries must not repeat it.
-    if (std::exchange(is_merging_relay_, true)) return callback(false);
-    record_probe("replica_query_relay_answered");
-    merge_replicas(
-        context_, result,
-        [this, callback, answer_count = result.summaries.size()](const ReplicaSummaries& merged) {
-          is_merging_relay_ = false;
-          callback(merged.size() == answer_count);
-        });
-  };
-  gather_summaries(context_.gatherer,
-                   {.targets = std::move(targets),
-                    .boot_table = context_.replica.get_boot_table(),
-                    .timeout = kAbsentNodeTimeout},
-                   merge_answers);
+  replica.merge_boot_table(request_table, send_summary);
 }
 
 }  // namespace neroli

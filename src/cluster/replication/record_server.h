@@ -19,12 +19,9 @@ class RecordServer {
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
   void answer_summary(const wire::SummaryRequest& request,
                       const std::function<void(wire::RecordReply)>& send_reply);
-  // Passes this node's boot records to `targets`, and merges the replicas that answer.
-  void relay_summary_request(std::vector<NodeId> targets, const SyncCallback& callback);
 
   RecordContext context_;
   ReplicaQuery replica_query_;
-  bool is_merging_relay_ = false;
 };
 
 }  // namespace neroli

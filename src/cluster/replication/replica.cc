@@ -53,13 +53,11 @@ void Replica::finish_load(StoreContents contents) {
     record_probe("records_store_lost_data");
     spdlog::error("job store has lost records; fetching them from the other nodes");
   }
-  // An old copy of the store must not restore a mark that this process has cleared.
-  const bool was_unmarked = !state_.has_complete_history && !is_empty();
-  state_.has_complete_history =
-      contents.state.has_complete_history && !has_lost_data && !was_unmarked;
+  // After the first load, the process itself knows what the store must hold.
+  if (!has_index_) state_.has_complete_history = contents.state.has_complete_history;
+  if (has_lost_data) state_.has_complete_history = false;
   state_.boot_table.merge_table(expected_table);
   set_synced_state(std::move(contents.state));
-  is_state_stored_ = contents.is_state_stored;
   has_corrupt_store_ = contents.has_corrupt_store;
   index_ = std::move(contents.index);
   corrupt_ids_ = std::move(contents.corrupt_ids);
@@ -159,7 +157,7 @@ void Replica::merge_boot_table(const BootTable& table, SyncCallback callback) {
   state_.boot_table.merge_table(table);
   if (is_outranked) {
     // Without a record of its own, the process has only found that of its predecessor. So has one
-    // that started on an old marked store, whose records cannot outrank those of a newer store.
+    // that started with a stale note, whose records cannot outrank those of a newer store.
     is_superseded_ = recorded_boot_id_ && (was_ever_caught_up_ || !state_.has_complete_history);
     if (is_superseded_) {
       record_probe("records_process_superseded");
@@ -208,8 +206,9 @@ void Replica::start_write() {
   is_writing_ = true;
   queued_bytes_ = 0;
   const auto update = std::make_shared<StoreUpdate>();
-  // Records without a state would be loaded as a marked store of release 0.3.0.
-  if (state_ != synced_state_ || !is_state_stored_ || !is_writable()) update->state = state_;
+  if (state_ != synced_state_ || !is_writable()) update->state = state_;
+  if (state_.has_complete_history)
+    update->marked_digests = {index_.get_root_digest(), boot_digest_};
   update->erased_ids = corrupt_ids_;
   std::vector<Record> received;
   for (Record& record : std::exchange(queued_records_, {})) {
@@ -241,7 +240,6 @@ void Replica::start_write() {
 
 void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
   if (update.state) set_synced_state(*update.state);
-  is_state_stored_ = true;
   corrupt_ids_.clear();
   for (const StoredRecord& row : rows) {
     index_.insert_record(row);

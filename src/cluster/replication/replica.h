@@ -143,7 +143,6 @@ class Replica {
 
   ReplicaState state_;  // With the changes that are not synced yet.
   ReplicaState synced_state_;
-  bool is_state_stored_ = false;
   bool has_corrupt_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;

@@ -10,18 +10,12 @@
 #include "cluster/replication/catch_up_rule.h"
 
 namespace neroli {
-namespace {
-
-// A relay can take kAbsentNodeTimeout, so the requests that arrive within this time share it.
-constexpr Duration kRelayBatchDelay = std::chrono::milliseconds(100);
-
-}  // namespace
 
 void ReplicaQuery::request_replica_query(NodeId requester_id,
                                          const wire::ReplicaQueryRequest& request,
                                          std::function<void(std::string)> reply) {
   waiting_requests_.push_back({requester_id, request, std::move(reply)});
-  if (active_requests_.empty()) start_first_round(/*is_repetition=*/false);
+  if (active_requests_.empty()) start_first_round();
 }
 
 void ReplicaQuery::handle_view_update() {
@@ -37,7 +31,7 @@ void ReplicaQuery::handle_view_update() {
   }
 }
 
-void ReplicaQuery::start_first_round(bool is_repetition) {
+void ReplicaQuery::start_first_round() {
   std::ranges::move(std::exchange(waiting_requests_, {}), std::back_inserter(active_requests_));
   BootTable boot_table = context_.replica.get_boot_table();
   std::vector<NodeId> requester_ids;
@@ -58,18 +52,14 @@ void ReplicaQuery::start_first_round(bool is_repetition) {
                     .boot_table = std::move(boot_table),
                     .timeout = kReplicaQueryRoundTimeout,
                     .is_sufficient = is_sufficient},
-                   [this, is_repetition](SummaryResult result) {
+                   [this](SummaryResult result) {
                      ids_without_jobs_.clear();
                      for (const auto& [node, summary] : result.summaries) {
                        if (summary.root_digest == kEmptyRootDigest) ids_without_jobs_.insert(node);
                      }
                      std::erase_if(result.summaries,
                                    [](const auto& entry) { return !entry.second.is_countable; });
-                     const bool is_relayed = is_relay_needed(result);
-                     if (!is_relayed || is_repetition)
-                       return start_second_round(std::move(result), is_relayed);
-                     context_.timers.run_after(
-                         kRelayBatchDelay, [this] { start_first_round(/*is_repetition=*/true); });
+                     start_second_round(std::move(result));
                    });
 }
 
@@ -78,49 +68,21 @@ bool ReplicaQuery::has_ready_quorum(const ReplicaSummaries& summaries) const {
          get_catch_up_quorum_size(context_.environment.get_node_count());
 }
 
-// A relay costs each replica one dial per absent node, so it runs only if a requester can use it.
-bool ReplicaQuery::is_relay_needed(const SummaryResult& first_round) const {
-  const Environment& environment = context_.environment;
-  const ReplicaSummaries& summaries = first_round.summaries;
-  const bool is_requested = std::ranges::any_of(
-      active_requests_, [](const Request& request) { return request.message.allows_relay(); });
-  if (!is_requested || summaries.size() == environment.get_node_count() ||
-      has_ready_quorum(summaries)) {
-    return false;
-  }
-  const std::size_t marked_count =
-      count_summaries(summaries, &ReplicaSummary::has_complete_history);
-  if (!first_round.boot_table.is_empty()) {
-    return marked_count >= get_catch_up_quorum_size(environment.get_node_count());
-  }
-  return summaries.size() >= get_majority_size(environment) &&
-         marked_count < get_majority_size(environment);
-}
-
-void ReplicaQuery::start_second_round(SummaryResult first_round, bool is_relayed) {
-  SummaryRequest request{
-      .targets = {},
-      .boot_table = std::move(first_round.boot_table),
-      .timeout = kReplicaQueryRoundTimeout + (is_relayed ? kAbsentNodeTimeout : Duration::zero())};
-  for (const NodeId node : list_all_nodes(context_.environment)) {
-    if (first_round.summaries.contains(node)) {
-      request.targets.push_back(node);
-    } else if (is_relayed) {
-      request.relay_targets.push_back(node);
-    }
-  }
+void ReplicaQuery::start_second_round(SummaryResult first_round) {
+  SummaryRequest request{.targets = {},
+                         .boot_table = std::move(first_round.boot_table),
+                         .timeout = kReplicaQueryRoundTimeout};
+  for (const auto& [node, summary] : first_round.summaries) request.targets.push_back(node);
   gather_summaries(
       context_.gatherer, std::move(request),
-      [this, is_relayed, first_summaries = std::move(first_round.summaries)](SummaryResult result) {
+      [this, first_summaries = std::move(first_round.summaries)](SummaryResult result) {
         std::erase_if(result.summaries, [&](const auto& entry) {
           const auto& [node, summary] = entry;
           return !summary.is_countable || summary.boot_id != first_summaries.at(node).boot_id;
         });
-        // A replica that has answered only the first round was neither merged nor a relay target.
         const bool is_complete = result.summaries.size() == first_summaries.size();
         if (!is_complete) record_probe("replica_query_source_dropped");
-        finish_replica_query(result,
-                             is_relayed && is_complete && !must_wait_for_live_nodes(result));
+        finish_replica_query(result, is_complete && !must_wait_for_live_nodes(result));
       });
 }
 
@@ -131,7 +93,8 @@ bool ReplicaQuery::must_wait_for_live_nodes(const SummaryResult& result) {
   const auto has_jobs = [](const auto& entry) {
     return entry.second.root_digest != kEmptyRootDigest;
   };
-  if (std::ranges::any_of(result.summaries, has_jobs)) return false;
+  if (std::ranges::any_of(result.summaries, has_jobs) || has_ready_quorum(result.summaries))
+    return false;
   std::vector<NodeId> awaited_ids = list_all_nodes(context_.environment);
   const TimePoint now = context_.environment.clock->get_time();
   // A replica query without boot records makes no node ready, so the bootstrapping nodes' marks are
@@ -152,12 +115,12 @@ bool ReplicaQuery::must_wait_for_live_nodes(const SummaryResult& result) {
   return !awaited_ids.empty();
 }
 
-void ReplicaQuery::finish_replica_query(const SummaryResult& result, bool has_tried_absent_nodes) {
+void ReplicaQuery::finish_replica_query(const SummaryResult& result, bool may_omit_absent_nodes) {
   wire::RecordReply message = encode_summary_result(result);
-  message.set_has_tried_absent_nodes(has_tried_absent_nodes);
+  message.set_may_omit_absent_nodes(may_omit_absent_nodes);
   const std::string payload = message.SerializeAsString();
   for (const Request& request : std::exchange(active_requests_, {})) request.reply(payload);
-  if (!waiting_requests_.empty()) start_first_round(/*is_repetition=*/false);
+  if (!waiting_requests_.empty()) start_first_round();
 }
 
 }  // namespace neroli

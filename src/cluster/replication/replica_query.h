@@ -13,9 +13,10 @@
 
 namespace neroli {
 
-// The timeout of one round of a replica query, without a relay.
+// The timeout of one round of a replica query.
 inline constexpr Duration kReplicaQueryRoundTimeout = std::chrono::seconds(2);
-// How long absent nodes are tried before a node catches up from marked stores or founds a cluster.
+// How long absent nodes are awaited before a node catches up from marked stores or founds a
+// cluster.
 inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
 // How long stores without jobs wait for a node that has died before it was ready. This is well
 // above the RestartSec of packaging/neroli@.service.
@@ -49,12 +50,11 @@ class ReplicaQuery {
     std::function<void(std::string)> reply;
   };
 
-  void start_first_round(bool is_repetition);
+  void start_first_round();
   [[nodiscard]] bool has_ready_quorum(const ReplicaSummaries& summaries) const;
-  [[nodiscard]] bool is_relay_needed(const SummaryResult& first_round) const;
-  void start_second_round(SummaryResult first_round, bool is_relayed);
+  void start_second_round(SummaryResult first_round);
   bool must_wait_for_live_nodes(const SummaryResult& result);
-  void finish_replica_query(const SummaryResult& result, bool has_tried_absent_nodes);
+  void finish_replica_query(const SummaryResult& result, bool may_omit_absent_nodes);
 
   RecordContext context_;
   const Membership& membership_;

@@ -48,9 +48,7 @@ std::size_t count_summaries(const ReplicaSummaries& summaries, bool ReplicaSumma
 void gather_summaries(Gatherer& gatherer, SummaryRequest request,
                       std::function<void(SummaryResult)> callback) {
   wire::RecordRequest message;
-  wire::SummaryRequest& body = *message.mutable_summary();
-  *body.mutable_boot_records() = request.boot_table.encode_records();
-  body.mutable_relay_targets()->Add(request.relay_targets.begin(), request.relay_targets.end());
+  *message.mutable_summary()->mutable_boot_records() = request.boot_table.encode_records();
 
   const auto summaries = std::make_shared<ReplicaSummaries>();
   const auto tally = std::make_shared<BootRecordTally>(request.boot_table);

@@ -18,7 +18,7 @@ struct ReplicaSummary {
   std::uint64_t root_digest = 0;
   bool is_ready = false;
   bool has_complete_history = false;
-  // False if the replica is superseded, or has failed to sync or to relay the request.
+  // False if the replica is superseded, or has failed to sync the request.
   bool is_countable = false;
 };
 using ReplicaSummaries = std::map<NodeId, ReplicaSummary>;
@@ -29,8 +29,6 @@ std::size_t count_summaries(const ReplicaSummaries& summaries, bool ReplicaSumma
 struct SummaryRequest {
   std::vector<NodeId> targets;
   BootTable boot_table;  // The targets sync it before they reply.
-  // Before it replies, each target passes its boot records to these nodes and merges their records.
-  std::vector<NodeId> relay_targets{};
   Duration timeout{};
   // Optional. Ends the gather early by returning true.
   std::function<bool(const ReplicaSummaries&, const GatherReplies&)> is_sufficient = nullptr;

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <string>
 #include <utility>
 
@@ -18,23 +20,39 @@ std::uint64_t compute_state_checksum(wire::ReplicaState message) {
   return compute_record_digest(message.SerializeAsString());
 }
 
-std::string encode_replica_state(const ReplicaState& state) {
+std::string encode_replica_state(const BootTable& boot_table) {
   wire::ReplicaState message;
-  message.set_has_complete_history(state.has_complete_history);
-  *message.mutable_boot_records() = state.boot_table.encode_records();
+  *message.mutable_boot_records() = boot_table.encode_records();
   message.set_checksum(compute_state_checksum(message));
   return message.SerializeAsString();
 }
 
-// Returns an unmarked state without boot records if `bytes` are empty or corrupt.
-ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_count) {
+// Returns no boot records if `bytes` are empty or corrupt.
+BootTable decode_replica_state(const std::string& bytes, std::size_t node_count) {
   auto message = parse_message<wire::ReplicaState>(bytes);
   if (!bytes.empty() && message.checksum() != compute_state_checksum(message)) {
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
-  return {message.has_complete_history(),
-          BootTable(node_count).overlay_records(message.boot_records())};
+  return BootTable(node_count).overlay_records(message.boot_records());
+}
+
+// A store matches its note if each of its digests is that of either element.
+using NotedDigests = std::array<StoreDigests, 2>;
+using NoteBytes = std::array<char, sizeof(NotedDigests)>;
+
+std::string encode_note(const NotedDigests& digests) {
+  const auto bytes = std::bit_cast<NoteBytes>(digests);
+  return {bytes.begin(), bytes.end()};
+}
+
+bool matches_note(const StoreDigests& digests, const std::string& note) {
+  NoteBytes bytes{};
+  if (note.size() != bytes.size()) return false;
+  std::ranges::copy(note, bytes.begin());
+  const auto noted = std::bit_cast<NotedDigests>(bytes);
+  return std::ranges::count(noted, digests.root_digest, &StoreDigests::root_digest) > 0 &&
+         std::ranges::count(noted, digests.boot_digest, &StoreDigests::boot_digest) > 0;
 }
 
 StoreContents read_contents(RecordStore& store, std::size_t node_count,
@@ -45,7 +63,6 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
                          .has_corrupt_store = store.has_corrupt_files(),
                          .index = RecordIndex(max_name_suffix_bytes)};
   store.scan_records([&](StoredRecord row) {
-    contents.state.has_complete_history = true;
     const JobId id = row.id;
     const Record record = extract_verified_record(row);
     if (!record) {
@@ -61,10 +78,10 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
     if (record->version.state == RecordState::kSubmitted)
       contents.unfinished_records.push_back(record);
   });
-  if (const std::optional<std::string> bytes = store.read_replica_state()) {
-    contents.state = decode_replica_state(*bytes, node_count);
-    contents.is_state_stored = true;
-  }
+  BootTable& boot_table = contents.state.boot_table;
+  boot_table = decode_replica_state(store.read_replica_state().value_or(""), node_count);
+  contents.state.has_complete_history = matches_note(
+      {contents.index.get_root_digest(), boot_table.compute_digest()}, store.read_note());
   return contents;
 }
 
@@ -101,8 +118,9 @@ std::vector<Record> read_indexed_records(RecordStore& store,
 }
 
 std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& update) {
-  if (update.state) store.write_replica_state(encode_replica_state(*update.state));
-  for (const JobId& id : update.erased_ids) store.erase_record(id);
+  const std::optional<StoreDigests>& old_digests = update.marked_digests;
+  StoreDigests new_digests = old_digests.value_or(StoreDigests{});
+  if (update.state) new_digests.boot_digest = update.state->boot_table.compute_digest();
   std::vector<StoredRecord> rows;
   for (const auto& [id, merge] : update.merges) {
     Record record = merge.record;
@@ -110,11 +128,17 @@ std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& up
       record = merge_record_pair(record,
                                  read_indexed_records(store, {{id, merge.stored_version}}).front());
     }
-    if (record->version > merge.stored_version) rows.push_back(*record);
+    if (record->version <= merge.stored_version) continue;
+    rows.push_back(*record);
+    new_digests.root_digest ^= merge.stored_version.digest ^ record->version.digest;
   }
   // Jobs end in about the order of their submission, so their later writes then share pages.
   std::ranges::sort(rows, {}, &StoredRecord::submitted_at_us);
+  store.write_note(old_digests ? encode_note({*old_digests, new_digests}) : "");
+  if (update.state) store.write_replica_state(encode_replica_state(update.state->boot_table));
+  for (const JobId& id : update.erased_ids) store.erase_record(id);
   if (!rows.empty()) store.write_records(rows);
+  if (old_digests) store.write_note(encode_note({new_digests, new_digests}));
   return rows;
 }
 

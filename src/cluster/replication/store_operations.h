@@ -14,9 +14,10 @@ namespace neroli {
 
 // The blocking operations of a replica on its store. They throw what the store throws.
 
-// What a store holds beside the job records.
+// What a replica keeps beside the job records.
 struct ReplicaState {
-  // The store has caught up or bootstrapped the cluster, and is not known to have lost data since.
+  // The mark: the store has caught up or bootstrapped the cluster, and has lost nothing since. A
+  // store cannot show that it is current, so the mark is persisted only as the store's note.
   bool has_complete_history = false;
   BootTable boot_table;
   bool operator==(const ReplicaState&) const = default;
@@ -24,7 +25,6 @@ struct ReplicaState {
 
 struct StoreContents {
   ReplicaState state;
-  bool is_state_stored = false;
   bool has_corrupt_store = false;
   RecordIndex index = RecordIndex();  // Omits the corrupt records.
   std::vector<Record> unfinished_records{};
@@ -32,7 +32,7 @@ struct StoreContents {
 };
 
 // Reads and verifies the whole store, and salvages it if its structure is corrupt.
-// A store with records but no replica state was written by release 0.3.0, and is marked.
+// The state is marked if the store's note matches its records and its boot records.
 // `max_name_suffix_bytes` is passed to the index.
 StoreContents load_store(RecordStore& store, std::size_t node_count,
                          std::size_t max_name_suffix_bytes = 0);
@@ -45,6 +45,12 @@ Record verify_row(std::optional<StoredRecord> row);
 std::vector<Record> read_indexed_records(RecordStore& store,
                                          const std::vector<VersionedId>& entries);
 
+// Identifies the content of a store.
+struct StoreDigests {
+  std::uint64_t root_digest = 0;
+  std::uint64_t boot_digest = 0;
+};
+
 struct StoreUpdate {
   struct Merge {
     Record record;
@@ -54,10 +60,11 @@ struct StoreUpdate {
   std::optional<ReplicaState> state;
   std::vector<JobId> erased_ids;
   std::map<JobId, Merge> merges;
+  std::optional<StoreDigests> marked_digests{};  // Before the update, if the replica is marked.
 };
 
-// Syncs the state first, so that a store is unmarked before it drops a record. Returns the rows
-// that it has written.
+// Returns the rows that it has written. The note of a marked replica matches the store at every
+// instant, and no earlier content once the call returns. An unmarked replica has no note.
 std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& update);
 
 }  // namespace neroli

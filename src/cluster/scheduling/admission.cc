@@ -8,6 +8,8 @@
 #include <set>
 #include <utility>
 
+#include "cluster/replication/catch_up.h"
+#include "jobs/awaited_nodes.h"
 #include "jobs/record_import.h"
 
 namespace neroli {
@@ -73,14 +75,15 @@ void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
 }  // namespace
 
 ServiceError create_unavailable_error(const RecordContext& context) {
-  if (!context.replica.is_caught_up()) {
-    return {ServiceErrorCode::kUnavailable,
-            fmt::format("node {} has not caught up with the cluster", context.environment.node_id)};
-  }
+  const Environment& environment = context.environment;
+  const std::string cause =
+      context.replica.is_caught_up()
+          ? fmt::format("cannot reach {} of the {} nodes with a working job store",
+                        get_majority_size(environment), environment.get_node_count())
+          : "has not caught up with the cluster";
   return {ServiceErrorCode::kUnavailable,
-          fmt::format("node {} cannot reach {} of the {} nodes with a working job store",
-                      context.environment.node_id, get_majority_size(context.environment),
-                      context.environment.get_node_count())};
+          fmt::format("node {} {}{}", environment.node_id, cause,
+                      format_awaited_nodes(list_awaited_nodes(context)))};
 }
 
 void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace neroli {
+
+// A few bytes about one job store, in the user's kernel keyring. They outlive the process and the
+// user's sessions, but not a reboot, and no other user can read, write or block them. Unlike files
+// in /dev/shm, they are not removed by logind at a logout.
+//
+// The keyring has a quota, so a new note evicts those that were refreshed longest ago, beyond 64
+// per user, or 2,048 for root. Where the keyring is unavailable, as in many containers, the note is
+// always absent. Not thread-safe.
+class StoreNote {
+ public:
+  // `name` identifies the node. A note that was written for another `directory` reads as absent.
+  StoreNote(std::string_view name, const std::filesystem::path& directory);
+
+  // Returns no bytes if the note is absent.
+  [[nodiscard]] std::string read_bytes() const;
+  // Throws StorageError if the earlier bytes remain readable.
+  void write_bytes(std::string bytes);
+  // Repeats the last write if it is a minute old, so that a running node's note is evicted last.
+  void refresh_bytes();
+
+ private:
+  std::string description_;
+  std::uint64_t path_digest_;
+  std::string bytes_;
+  std::chrono::steady_clock::time_point write_time_;
+  std::int64_t key_id_ = 0;  // Of the last write: -1 if it has failed, and 0 before the first.
+};
+
+}  // namespace neroli
