@@ -292,9 +292,9 @@ paths:
       description: >-
         The body is at most 1,000 MiB, or 4 MiB without `Content-Length`. Importing a record twice
         changes nothing, no complete job changes, and new jobs reuse no imported result. If a
-        record is invalid, contradicts a stored job, or has the result or solution of a job that is
+        record is invalid, contradicts a stored job, or has the result of a job that is
         unfinished, or that has failed or is cancelled while a node is not ready, the status is 400
-        and none is imported. Send a solution record before or with its job.
+        and none is imported.
       requestBody:
         required: true
         content:
