@@ -48,6 +48,8 @@ class TableTest(PageTest):
             "BBooooooooooAAoooooooooooooooooooooo",
         ]
         self.browser.paste_text("#puzzle-text", "\n".join(boards))
+        # The new preview can move the checkbox after WebDriver has computed where to click.
+        self.browser.find_visible("#submit-pack")
         self.browser.click_element("[name=analyze]")
         self.browser.click_element("#submit-pack")
         self.browser.wait_for_text("#table-summary", "3 of 3 complete, 1 duplicate")

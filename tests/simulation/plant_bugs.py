@@ -16,11 +16,14 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from run_seeds import run_seeds
+from run_seeds import run_seeds, split_seeds
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build"
 BUGS = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
+# Most bugs fail within one chunk. The seeds of a rarer one run in parallel, so that it is not last.
+SEED_CHUNK_SIZE = 100
+MAX_PROCESSES_PER_BUG = 8
 
 
 class UndetectedBugError(Exception):
@@ -77,14 +80,28 @@ def detect_by_test(program: Path, test_name: str) -> str:
     return f"{test_name} fails"
 
 
+def find_first_failure(program: Path, max_seed: int) -> str:
+    """Returns the output of the lowest seed that fails."""
+    seeds, process_count = range(1, max_seed + 1), 1
+    while seeds:
+        batch = seeds[: process_count * SEED_CHUNK_SIZE]
+        with ThreadPoolExecutor(process_count) as pool:
+            for summary in pool.map(
+                lambda chunk: run_seeds(program, chunk, stops_at_failure=True),
+                split_seeds(batch, process_count),
+            ):
+                if summary.failures:
+                    return summary.failures[0]
+        seeds, process_count = seeds[len(batch) :], min(process_count + 1, MAX_PROCESSES_PER_BUG)
+    raise UndetectedBugError(f"{max_seed} seeds pass")
+
+
 def detect_by_seeds(program: Path, max_seed: int) -> str:
-    failures = run_seeds(program, range(1, max_seed + 1), stops_at_failure=True).failures
-    if not failures:
-        raise UndetectedBugError(f"{max_seed} seeds pass")
-    seed = int(re.match(r"seed=(\d+)", failures[0])[1])
+    failure = find_first_failure(program, max_seed)
+    seed = int(re.match(r"seed=(\d+)", failure)[1])
     if run_seeds(BUILD_DIRECTORY / program.name, range(seed, seed + 1)).failures:
-        raise UndetectedBugError(f"seed {seed} also fails without the bug: {failures[0]}")
-    return failures[0]
+        raise UndetectedBugError(f"seed {seed} also fails without the bug: {failure}")
+    return failure
 
 
 def detect_bug(name: str, max_seed: int) -> bool:
