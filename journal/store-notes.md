@@ -45,6 +45,12 @@ namespaces. So a new note evicts the least recently used ones, and a running nod
   without a reboot. Dropping the mark of an empty store would close the first, but then a crash during a first start
   would need all nodes.
 
+## Speed
+
+A write no longer replaces `jobs.db-origin`, and adds two calls of `add_key`. One client submitted `small-parking` with
+`force` and `wait` for 4 s to three nodes on four cores of a busy machine. Alternating runs gave 164, 163 and 218 jobs/s
+for 0.4.1, and 189, 188 and 267 for the build with this change, which also had the other changes up to then.
+
 ## Symbolic links
 
 `jobs.db-location` also led to the log beside a link's previous target. A linked store now runs a checkpoint after each
