@@ -44,11 +44,28 @@ Clusters of 0.3.0, 0.4.0 and 0.4.1 were started with those programs in four ways
 unit's command line. All 12 kept their job through the upgrade, and `up` refused wherever another directory had left evidence. No real
 systemd was used.
 
+## What an independent test found
+
+A model that had not written the change ran eleven sequences with 0.4.0, 0.4.1 and the new program, each ending with `up` and a request
+for a confirmed job. The job got 404 in five that 0.4.1 had handled, and in one that was easy to close:
+
+| Sequence | Cause | Now |
+| --- | --- | --- |
+| `up`, `down`, then `neroli node` with a mistyped `--data-dir` | The typo replaced `data_dir` for good. | The link `node-I.other` leads to the replaced store, and `up` refuses. |
+| `neroli node` with a read-only `cluster.toml`, or one with inline tables | Without `data_dir`, `has_started` was not written either. | It is, and the link leads to the unrecorded directory. |
+| `neroli node` with a second file name in the cluster directory | Only `cluster.toml` was recorded. | Any file of the same cluster updates `cluster.toml`. |
+| A service of 0.4.1 after the new `up` | Its directory has no label. | `up` reads its `identity` if it may. |
+| `neroli node` of 0.4.0, then the new `up` | That release leaves no file. | A `launch.json` without `has_started` counts as used. |
+
+Refusing the mistyped directory was rejected on reading the docs: a replacement starts on an empty directory while the old one exists.
+
 ## Cost and what remains
 
-- Releases before 0.5.0 reject a `cluster.toml` with `data_dir`, also as clients.
-- Nothing reveals a node that ran from a copy of `cluster.toml` outside `/var/lib/neroli`, or under `neroli node` of 0.3.0 or 0.4.0. As
-  before, `up` then starts `node-I`, or a never-used directory empty; the other data stays untouched.
-- Once `data_dir` is set, an unlabelled service directory is ignored, so a service of an earlier release that runs later goes unnoticed.
+- Releases before 0.5.0 reject a `cluster.toml` with `data_dir`, also as clients. A comment or a second file would avoid that, but then an
+  old `up` or `neroli node` would start the node on another directory. A client's older copy of the file keeps working.
+- Nothing reveals a node that ran from a copy of `cluster.toml` outside `/var/lib/neroli`. As before, `up` then starts `node-I`, outdated
+  or empty; the other data stays untouched. The catch-up rule cannot help if that happens to all nodes.
+- Once `data_dir` is set, a service directory without a label is ignored if it is unreadable, so a service of an earlier release that runs
+  later can go unnoticed. So does `neroli node` of 0.3.0 or 0.4.0 after their `up`.
 - A shell has no process handle. Over ssh, an ID would have to be reused between two consecutive built-in commands.
 - Any command that runs as PID 1 now exits on SIGTERM and SIGINT, which the kernel otherwise ignores for it.

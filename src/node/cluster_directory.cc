@@ -46,7 +46,8 @@ std::string format_config(const std::vector<NodeConfig>& nodes) {
 // Changes one element of `lines`, so that the line numbers of other tables stay valid.
 void set_data_directory_line(const toml::table& table, const std::string& directory,
                              std::vector<std::string>& lines) {
-  const std::string line = format_key_value("data_dir", directory);
+  const std::string line =
+      format_key_value("data_dir", directory) + (lines.front().ends_with('\r') ? "\r" : "");
   if (const toml::node* const value = table.get("data_dir")) {
     lines.at(value->source().begin.line - 1) = line;
     return;

@@ -32,9 +32,9 @@ class DataDirectoryCase(ServiceCase):
     def solve_job(self, config=CONFIG):
         return self.run_json("solve", PARKING, "--config", config)[0]["id"]
 
-    def run_node(self, *options, config=CONFIG):
+    def run_node(self, *options, config=CONFIG, prefix=(BINARY,)):
         """Returns the ID of a job that node 0 has solved in the foreground before it crashed."""
-        process = self.start_process("node", "--config", config, "--id", 0, *options)
+        process = self.start_process("node", "--config", config, "--id", 0, *options, prefix=prefix)
         job_id = self.solve_job(config)
         process.kill()
         process.wait()
@@ -74,7 +74,70 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.run_node("--data-dir", "main/node-0/")
         self.assert_up_serves_job(self.run_node())
         self.run_cluster("down")
-        self.assert_up_serves_job(self.run_node("--data-dir", "data"))
+        job_id = self.run_node("--data-dir", "data")
+        self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
+        (self.directory / "main/node-0.other").unlink()
+        self.assert_up_serves_job(job_id)
+
+    def test_mistyped_directories_do_not_hide_the_jobs_of_the_previous_one(self):
+        self.initialize_cluster()
+        job_id = self.run_node("--data-dir", "data")
+        for path in ("date", "date", "daat"):
+            self.run_node("--data-dir", path)
+            errors = self.run_cluster("up", expected_status=2).stderr
+            self.assertIn(f"job store in {self.directory / 'data'}.", errors)
+        self.set_data_directory(self.directory / "data")
+        self.assert_up_serves_job(job_id)
+
+    def test_moved_cluster_directory_keeps_the_link_to_its_previous_store(self):
+        self.initialize_cluster()
+        self.run_cluster("up")
+        self.run_cluster("down")
+        self.run_node("--data-dir", "data")
+        (self.directory / "main").rename(self.directory / "moved")
+        self.addCleanup((self.directory / "moved").rename, self.directory / "main")
+        errors = self.run_neroli("cluster", "up", "--dir", "moved", expected_status=2).stderr
+        self.assertIn("moved/node-0.", errors)
+
+    def test_up_refuses_a_node_that_could_not_write_a_read_only_config(self):
+        self.initialize_cluster()
+        (self.directory / CONFIG).chmod(0o444)
+        job_id = self.run_node("--data-dir", "data", prefix=UNPRIVILEGED_PREFIX)
+        self.assertEqual(self.read_data_directories(), [None])
+        self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
+        (self.directory / "data").rename(self.directory / "moved")
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.set_data_directory(self.directory / "moved")
+        self.assert_up_serves_job(job_id)
+
+    def test_up_refuses_a_store_that_a_node_in_an_inline_table_has_outdated(self):
+        self.initialize_cluster()
+        header, table = (self.directory / CONFIG).read_text().split("[[nodes]]\n")
+        self.write_file(CONFIG, f"{header}nodes = [{{{', '.join(table.splitlines())}}}]\n")
+        self.run_cluster("up")
+        self.run_cluster("down")
+        self.run_node("--data-dir", "data")
+        self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
+
+    def test_node_with_another_config_name_records_its_directory(self):
+        self.initialize_cluster()
+        shutil.copy(self.directory / CONFIG, self.directory / "main/copy.toml")
+        self.assert_up_serves_job(self.run_node("--data-dir", "data", config="main/copy.toml"))
+
+    def test_up_does_not_replace_a_node_that_release_0_4_0_may_have_run(self):
+        self.initialize_cluster()
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        del settings["has_started"]
+        self.write_file("main/launch.json", json.dumps(settings))
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+
+    def test_config_keeps_its_line_endings(self):
+        self.initialize_cluster()
+        path = self.directory / CONFIG
+        text = path.read_bytes().replace(b"\n", b" # A comment\r\n")
+        path.write_bytes(text)
+        self.run_cluster("up")
+        self.assertEqual(path.read_bytes(), text + b'data_dir = "node-0"\r\n')
 
     def test_node_refuses_another_directory_in_a_copy_of_the_config(self):
         self.initialize_cluster()
@@ -222,11 +285,46 @@ class LocalServiceTest(DataDirectoryCase):
         self.install_service()
         self.run_service()
         next(SERVICE_DIRECTORY.glob("cluster-*")).unlink()
-        for mode in (0o700, 0):
+        for mode in (0o400, 0):
             SERVICE_DIRECTORY.chmod(mode)
             self.assertIn("has no `data_dir`", self.run_unprivileged("up", 2))
         self.set_data_directory("node-0")
         self.run_unprivileged("up")
+
+    def test_up_refuses_a_store_that_a_readable_service_of_an_earlier_release_has_outdated(self):
+        self.initialize_cluster()
+        self.install_service()
+        self.run_cluster("up")
+        self.run_cluster("down")
+        self.run_service()
+        next(SERVICE_DIRECTORY.glob("cluster-*")).unlink()
+        SERVICE_DIRECTORY.chmod(0o700)
+        self.assertIn("Start the services", self.run_unprivileged("up", 2))
+
+    def test_up_ignores_a_service_that_has_no_store(self):
+        self.initialize_cluster()
+        self.install_service()
+        self.run_service()
+        for path in SERVICE_DIRECTORY.glob("jobs.db*"):
+            path.unlink()
+        self.run_unprivileged("up")
+
+    def test_up_refuses_beside_a_running_service(self):
+        self.initialize_cluster(node_count=3)
+        self.install_service()
+        self.addCleanup(shutil.rmtree, SERVICE_DIRECTORY.parent)
+        options = ("node", "--config", "etc/cluster.toml", "--data-dir")
+        processes = [
+            self.start_process(*options, SERVICE_DIRECTORY.with_name(str(node_id)), "--id", node_id)
+            for node_id in range(3)
+        ]
+        self.wait_until_healthy()
+        for process in processes[:2]:
+            process.kill()
+            process.wait()
+        for ids in ("0", "0,1,2"):
+            errors = self.run_cluster("up", "--id", ids, expected_status=2).stderr
+            self.assertIn("Start the services", errors)
 
     def test_job_marker_of_release_0_4_1_needs_data_dir(self):
         self.initialize_cluster()

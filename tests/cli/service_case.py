@@ -9,8 +9,8 @@ from support import BINARY, NODE_RESOURCES, CommandTest, wait_until
 
 
 class ServiceCase(CommandTest):
-    def start_process(self, *arguments):
-        command = map(str, (BINARY, *arguments, *NODE_RESOURCES))
+    def start_process(self, *arguments, prefix=(BINARY,)):
+        command = map(str, (*prefix, *arguments, *NODE_RESOURCES))
         process = self.enterContext(subprocess.Popen(command, cwd=self.directory))
         self.addCleanup(process.kill)
         return process

@@ -16,8 +16,11 @@ namespace {
 bool may_have_started(const ManagedCluster& cluster) {
   const LaunchSettings& settings = cluster.settings;
   if (settings.has_started) return *settings.has_started;
-  // Earlier releases leave no such record, but some file node-* once a node has run here.
-  if (!settings.records_start && settings.uses_ssh) return true;
+  // Releases before 0.4.1 leave no such record, and their `neroli node` leaves no file either.
+  if (!settings.records_start &&
+      (settings.uses_ssh || exists(cluster.directory / kLaunchSettingsFileName))) {
+    return true;
+  }
   return std::ranges::any_of(list_directory_names(cluster.directory), [&](const std::string& name) {
     return name.starts_with("node-") && (!settings.records_start || name.ends_with(".started"));
   });

@@ -60,6 +60,59 @@ void write_data_directories(const std::filesystem::path& config_file,
   std::ignore = chmod(config_file.c_str(), status.st_mode & ALLPERMS);
 }
 
+// This symbolic link leads to a directory that the node has used, and that `data_dir` does not
+// name.
+std::filesystem::path get_other_store_link(const std::filesystem::path& directory, NodeId node_id) {
+  return directory / fmt::format("node-{}.other", node_id);
+}
+
+// Also true if `directory` cannot be searched.
+bool has_other_store(const std::filesystem::path& directory,
+                     const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return status(directory / "jobs.db", error).type() != std::filesystem::file_type::not_found &&
+         !is_same_directory(directory, data_directory);
+}
+
+// Keeps an existing link for as long as it leads to a store outside `data_directory`.
+void link_other_store(const std::filesystem::path& directory, const NodeConfig& node,
+                      const std::filesystem::path& target,
+                      const std::filesystem::path& data_directory) {
+  const std::filesystem::path link = get_other_store_link(directory, node.id);
+  if (has_other_store(link, data_directory)) return;
+  std::error_code error;
+  remove(link, error);
+  create_directory_symlink(target, link, error);
+  if (error) spdlog::warn("cannot create {}: {}", link.string(), error.message());
+}
+
+// `data_directory` can be a mistake, so a store in the previous directory stays on record.
+void replace_data_directory(const std::filesystem::path& config_file, const NodeConfig& node,
+                            const std::filesystem::path& data_directory) {
+  const std::filesystem::path directory = get_config_directory(config_file);
+  const std::filesystem::path previous_directory = directory / get_data_directory(node);
+  if (is_same_directory(previous_directory, data_directory)) return;
+  if (!can_replace_config(config_file)) {
+    throw InputError(fmt::format("{} is read-only", config_file.string()));
+  }
+  write_data_directories(config_file, {{node.id, absolute(data_directory)}});
+  if (!has_other_store(previous_directory, data_directory)) return;
+  spdlog::warn("node {} no longer uses its job store in {}", node.id, previous_directory.string());
+  link_other_store(directory, node, get_data_directory(node), data_directory);
+}
+
+void require_no_linked_store(const ManagedCluster& cluster, NodeId node_id) {
+  const std::filesystem::path link = get_other_store_link(cluster.directory, node_id);
+  const std::filesystem::path data_directory =
+      cluster.directory / get_data_directory(cluster.config.nodes[node_id]);
+  if (!has_other_store(link, data_directory)) return;
+  throw InputError(fmt::format(
+      "node {} has the data directory {}, but also a job store in {}. To use that store, set "
+      "`data_dir` in {}. If it is obsolete, remove the link {}",
+      node_id, data_directory.string(), (cluster.directory / read_symlink(link)).string(),
+      (cluster.directory / kClusterConfigFileName).string(), link.string()));
+}
+
 }  // namespace
 
 std::filesystem::path select_data_directory(const std::filesystem::path& config_file,
@@ -88,20 +141,25 @@ void record_foreground_node(const NodeOptions& options) {
     if (!has_file(label)) write_file_durably(label, "", 0644);
   }
   const std::filesystem::path directory = get_config_directory(options.config_file);
-  const bool has_moved = !is_same_directory(data_directory, directory / get_data_directory(node));
-  const bool replaces_value = has_moved && !node.data_directory.empty();
-  const bool is_cluster_directory = options.config_file.filename() == kClusterConfigFileName &&
-                                    exists(directory / kLaunchSettingsFileName);
-  if (!replaces_value && !(is_cluster_directory && can_replace_config(options.config_file))) return;
+  const bool replaces_value = !node.data_directory.empty() &&
+                              !is_same_directory(data_directory, directory / node.data_directory);
+  const bool is_cluster_directory =
+      exists(directory / kLaunchSettingsFileName) && access(directory.c_str(), W_OK) == 0;
+  if (!replaces_value && !is_cluster_directory) return;
+  const UniqueDescriptor lock = lock_cluster_directory(directory, /*reports_wait=*/false);
+  if (replaces_value) replace_data_directory(options.config_file, node, data_directory);
+  if (!is_cluster_directory) return;
   try {
-    const UniqueDescriptor lock = lock_cluster_directory(directory, /*reports_wait=*/false);
-    if (has_moved) {
-      write_data_directories(options.config_file, {{node.id, absolute(data_directory)}});
-    }
-    if (is_cluster_directory) record_cluster_start(directory);
+    const std::filesystem::path config_file = directory / kClusterConfigFileName;
+    const ClusterConfig config = load_cluster_config(config_file);
+    if (config.cluster_id != options.config.cluster_id) return;
+    record_cluster_start(directory);
+    replace_data_directory(config_file, config.nodes.at(node.id), data_directory);
   } catch (const InputError& error) {
-    if (replaces_value) throw;
-    spdlog::warn("cannot record `data_dir`, so `cluster up` will not find it: {}", error.what());
+    spdlog::warn("cannot record `data_dir`, so `cluster up` will refuse the node: {}",
+                 error.what());
+    link_other_store(directory, node, absolute(data_directory),
+                     directory / get_data_directory(node));
   }
 }
 
@@ -135,6 +193,8 @@ OtherStore classify_service_directory(std::span<const std::string> names,
 void require_one_data_directory(const ManagedCluster& cluster, const StoreInventory& inventory) {
   std::vector<NodeId> proven_ids;
   std::vector<NodeId> possible_ids;
+  for (const NodeId node_id : inventory.stored_ids) require_no_linked_store(cluster, node_id);
+  for (const NodeId node_id : inventory.empty_ids) require_no_linked_store(cluster, node_id);
   for (const auto& [node_id, other_store] : inventory.other_stores) {
     if (other_store == OtherStore::kProven) proven_ids.push_back(node_id);
     if (other_store == OtherStore::kPossible && cluster.settings.has_started != false &&

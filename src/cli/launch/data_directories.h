@@ -28,7 +28,9 @@ void record_foreground_node(const NodeOptions& options);
 void record_default_data_directories(const ManagedCluster& cluster,
                                      std::span<const NodeId> node_ids);
 
-// Returns what the file `names` of a node's directory under kServiceStateDirectory show.
+// Returns what the file `names` of a node's directory under kServiceStateDirectory show. A service
+// of a release before 0.5.0 has no label, so the caller adds the first two words of a readable
+// `identity` file, joined by a hyphen.
 OtherStore classify_service_directory(std::span<const std::string> names, std::uint64_t cluster_id);
 
 // Throws InputError if a node of `inventory` has a job store outside its data directory, or may

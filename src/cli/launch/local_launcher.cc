@@ -166,8 +166,11 @@ class LocalLauncher final : public NodeLauncher {
       return marked_store;
     }
     if (access(directory.c_str(), R_OK) != 0) return OtherStore::kPossible;
-    return std::max(marked_store, classify_service_directory(list_directory_names(directory),
-                                                             cluster_.config.cluster_id));
+    std::vector<std::string> names = list_directory_names(directory);
+    if (std::string key, id; std::ifstream(directory / "identity") >> key >> id) {
+      names.push_back(fmt::format("{}-{}", key, id));
+    }
+    return std::max(marked_store, classify_service_directory(names, cluster_.config.cluster_id));
   }
 
   // Also true for a process of another machine or PID namespace.

@@ -28,7 +28,8 @@ std::string format_store_listing(const std::string& host_directory, const Cluste
       R"sh(if test -s "$2/jobs.db"; then printf '\n{2}/%s\n' $1; fi; )sh"
       R"sh(if test -e "$host/node-$1{4}"; then printf '\n{3}/%s/jobs.db\n' $1; fi; )sh"
       R"sh(if test -d $service && ! test $service -ef "$2"; then printf '\n{3}/%s/%s\n' $1 )sh"
-      R"sh("$( (ls $service 2>/dev/null || echo jobs.db) | tr '\n' /)"; fi; }}; )sh",
+      R"sh("$( (ls $service || echo jobs.db; read -r key id rest <$service/identity || :; )sh"
+      R"sh(echo "$key-$id") 2>/dev/null | tr '\n' /)"; fi; }}; )sh",
       quote_for_shell(host_directory), kServiceStateDirectory, kStorePrefix, kOtherFilesPrefix,
       kLegacyJobMarkerSuffix);
   for (const NodeId node_id : node_ids) {
