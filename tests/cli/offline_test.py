@@ -53,6 +53,14 @@ class UsageTest(CommandTest):
 
 
 class OfflineCommandTest(CommandTest):
+    def test_word_above_a_tray_is_a_row_only_with_format_grid(self):
+        rows = ["easy", ".bb.", ".bb.", "cc.d"]
+        path = self.write_file("tray.txt", "\n".join(rows))
+        process = self.run_neroli("check", path, expected_status=2)
+        self.assertRegex(process.stderr, r'line 1: "easy" .* --format grid')
+        process = self.run_neroli("check", path, "--json", "--format", "grid")
+        self.assertEqual(json.loads(process.stdout)["start"], rows)
+
     def test_check_shows_the_reading_and_warnings(self):
         path = self.write_file("split.toml", 'start = """\nA.A\nB.C\n"""\n')
         process = self.run_neroli("check", path, "--metric", "step")

@@ -163,6 +163,16 @@ class OpenApiTest(ClusterTestCase):
         job = self.submit_job(valid["puzzle"]["native"], wait=60)
         self.assertEqual(job["result"]["optimal_moves"], 60)
 
+    def test_check_names_the_option_that_confirms_a_row(self):
+        rows = ["easy", ".bb.", ".bb.", "cc.d"]
+        (entry,) = self.call_api("POST", "/v1/check", 200, "\n".join(rows))["entries"]
+        error = entry["error"]
+        self.assertEqual((error["option"], error["candidates"]), ("format", ["grid"]))
+        (entry,) = self.call_api("POST", "/v1/check", 200, "\n".join(rows), format="grid")[
+            "entries"
+        ]
+        self.assertEqual(entry["puzzle"]["row_count"], len(rows))
+
     def test_check_estimates_the_size_only_on_request(self):
         (plain,) = self.call_api("POST", "/v1/check", 200, SMALL_PUZZLE)["entries"]
         (entry,) = self.call_api("POST", "/v1/check", 200, SMALL_PUZZLE, estimate="true")["entries"]

@@ -88,19 +88,6 @@ TEST(AmbiguousCsvTest, RejectsASecondHeaderWithOtherColumns) {
   EXPECT_THAT(summarize_entries("name,type,board\na,board,ABC/DEF/G00"), ElementsAre("a"));
 }
 
-TEST(AmbiguousGridTest, TakesNoNumberedTitleForARow) {
-  const std::string lot = "\nBB...C\nD..E.C\nDAAE.C\nD..E..\nF...GG\nF.HHH.";
-  for (const std::string& text :
-       {"LOT-01" + lot, "No.123" + lot, "Lot_01" + lot, std::string("Lv-1\nABBC\nABBC\nD..E")}) {
-    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
-  }
-  EXPECT_THAT(parse_error("Lv-1\n\nABBC\nABBC\nD..E", {.kind = PuzzleKind::kSliding}),
-              HasSubstr("can be the title or a row"));
-  for (const char* text : {"AB12\nAB..\nC..D", "AB12\nC3..\nC..D", "AA12\nBC..\nB..D"}) {
-    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
-  }
-}
-
 TEST(AmbiguousCarLinesTest, TakesNoVehicleCountForTheSizeOfALargerBoard) {
   const std::string lot = "8\n1 2 h 2\n0 0 h 2\n5 0 v 3\n0 1 v 3\n3 1 v 3\n0 4 v 2\n4 4 h 2\n";
   for (const std::string name : {"", "6×6\n", "Size 6\n", "Lot 6 x 6\n", "Six by six\n"}) {
@@ -201,37 +188,10 @@ TEST(AmbiguousGridTest, RejectsAContradictingKeyAfterAnyWord) {
   const std::string rows = "\n......\n...B..\n.AAB..\n......\n..CC..\n......";
   for (const std::string title : {"Expert exit left", "Easy target C", "Easy target C in 5 moves",
                                   "Casino exit left", "Lot A kind sliding", "Expert metric step"}) {
-    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title")) << title;
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("line 1: the line can be a title")) << title;
     EXPECT_EQ(parse_error(title + rows, {.format = PuzzleFormat::kGrid}), "") << title;
   }
   EXPECT_EQ(parse_error("Easy target A exit right" + rows), "");
-}
-
-TEST(AmbiguousGridTest, RejectsATitleWithAShortPrefixAndSeveralDigits) {
-  const std::string rows = "\n......\n...B..\n.AAB..\n......\n..CC..\n......";
-  for (const std::string title : {"LV0001", "LV1234", "BOOK12", "P00001", "P-0100"}) {
-    EXPECT_THAT(parse_error(title + rows), HasSubstr("can be the title or a row")) << title;
-  }
-  EXPECT_EQ(parse_puzzle("LV0001" + rows, {.format = PuzzleFormat::kGrid}).row_count, 7);
-}
-
-TEST(AmbiguousGridTest, ReadsAFirstRowThatEndsInADigit) {
-  for (const char* text :
-       {"ABB1\nCDDE\nF..G", "AB1\nCDE\nFG.", "ABBCC1\nDDEEFF\nGG..HH", "ABB.1\nCDDEE\nF...G"}) {
-    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
-  }
-  EXPECT_THAT(parse_error("LOT1\nCDDE\nF..G"), HasSubstr("--format grid"));
-}
-
-TEST(AmbiguousGridTest, TakesNoTitleWithADashOrAHashForARow) {
-  for (const std::string text :
-       {"Lot-1\n..B..\n..B..\nAAC..\n..C..\n.....", "# Easy start\n1 2 3\n4 . 6\n7 5 8",
-        "Level 12 - Hard\nA B B C\nA B B C\nD . . F"}) {
-    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
-  }
-  for (const std::string text : {"#abc#\n#AA.#\n#AA.#", "# top #\nA A .\nA A ."}) {
-    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
-  }
 }
 
 TEST(AmbiguousCsvTest, RejectsAnExitColumnThatContradictsTheFrame) {
@@ -246,7 +206,7 @@ TEST(AmbiguousGridTest, RejectsATitleThatSetsAKeyToAnotherValue) {
   for (const std::string title :
        {"exit: left", "Exit left", "# Card 7, exit=left", "target: B", "metric: step",
         "kind: sliding", "Lot 3, exit left", "Lot 3 [target B]", "Lot 3 with exit left"}) {
-    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title"));
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("line 1: the line can be a title"));
     EXPECT_EQ(parse_puzzle(title + rows, {.format = PuzzleFormat::kGrid}), make_two_car_lot('A'));
   }
   for (const std::string title : {"exit: right", "Exit strategy", "No exit left", "target: A",
@@ -358,7 +318,7 @@ TEST(AmbiguousGridTest, AcceptsATitleWhosePhraseCannotSetAKey) {
   for (const std::string title :
        {"target: b in 3 moves", "exit: left side", "Exit: top left", "target: a exit: top side",
         "Target: a truck, exit: bottom edge", "exit: top side and target: a first"}) {
-    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title")) << title;
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("line 1: the line can be a title")) << title;
   }
 }
 
@@ -382,8 +342,9 @@ TEST(AmbiguousGridTest, ReportsAVehicleZeroInAFrameOfWalls) {
 }
 
 TEST(AmbiguousGridTest, ReadsZeroAsEmptyInASlidingGrid) {
-  const ReadOptions options{.kind = PuzzleKind::kSliding};
-  EXPECT_EQ(parse_puzzle("ooo\nooA\n00B"), parse_puzzle("ooo\nooA\n..B", options));
+  const ReadOptions options{.format = PuzzleFormat::kGrid, .kind = PuzzleKind::kSliding};
+  EXPECT_EQ(parse_puzzle("ooo\nooA\n00B", {.format = PuzzleFormat::kGrid}),
+            parse_puzzle("ooo\nooA\n..B", options));
   EXPECT_EQ(parse_puzzle("ooo\nooA\n00A", options), parse_puzzle("ooo\nooA\n..A", options));
 }
 
@@ -636,9 +597,8 @@ TEST(AmbiguousCarListTest, RequiresTheFormatIfCoordinatesHaveASecondReading) {
 }
 
 TEST(AmbiguousCarLinesTest, TakesNoMistypedVehicleForAName) {
-  for (const std::string line :
-       {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck", "3 1 v", "3 1", "3 1v2",
-        "(3,1) v 2", "3-1-v-2", "truck 5 0 vert 3"}) {
+  for (const std::string line : {"3 1 v2", "3,1,v", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck", "3 1 v",
+                                 "3 1", "3 1v2", "(3,1) v", "3-1-v-2", "truck 5 0 vert 3"}) {
     EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + line + "\n\n6\n0 2 h 2", {}, "lots.txt"),
                 ElementsAre(HasSubstr("line 3: "), "lots:5"))
         << line;
@@ -768,15 +728,6 @@ TEST(AmbiguousGridTest, RejectsAFrameThatIsOpenAtACorner) {
               HasSubstr("line 5: the frame is open"));
 }
 
-TEST(AmbiguousGridTest, RequiresTheFormatIfTheTitleCanBeARow) {
-  for (const char* text : {"Easy\nAABC\nAAD.\nFGD.", "easy\nAABC\nAAD.\nFGD.",
-                           "Kids\naabc\naae.\nfge.", "Level one easy\nA A B\nC . .\nD . ."}) {
-    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
-    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 4) << text;
-  }
-  EXPECT_EQ(parse_puzzle("aabc\naade\nfg..").row_count, 3);
-}
-
 TEST(AmbiguousGridTest, TakesNoRowOfWordsForATitle) {
   EXPECT_EQ(parse_puzzle("taxi taxi .\n.    red  .\n.    red  .\n     v").row_count, 3);
 }
@@ -870,31 +821,6 @@ TEST(AmbiguousGridTest, KeepsAFirstRowOfVehiclesWithAnyExitMarker) {
               ElementsAre("Puzzle"));
 }
 
-TEST(AmbiguousGridTest, TakesNoInvalidFirstRowForATitle) {
-  for (const std::string rows :
-       {"aabbde\n---c--\nXX-c-- >\n------\n------\n------",
-        "Dbbaa-\n---c--\nXX-c-- >\n------\n------\n------",
-        "Abcdde\n---f--\nXX-f-- >\n------\n------\n------",
-        "Dbbaa-\n---C--\nXX-C-->\n------\n------\n------", "aabbde\n...c..\nXX.c.. >"}) {
-    EXPECT_THAT(parse_error(rows), HasSubstr("the first line can be the title")) << rows;
-    EXPECT_THAT(parse_error(rows, {.format = PuzzleFormat::kGrid}), HasSubstr("has one cell"));
-  }
-  for (const std::string title : {"Level", "Card 7", "Beginner"}) {
-    EXPECT_THAT(summarize_entries(title + "\n---c--\nXX-c-- >\n------", {}, "lot.txt"),
-                ElementsAre(title));
-  }
-}
-
-TEST(AmbiguousGridTest, TakesNoWordAboveASquareLotForARow) {
-  for (const char* text : {"Book\nB.c.\nB.c.\nAA..\n....", "Book\n..b.\nAAb.\n....\n....",
-                           "book\n..C.\nAAC.\n....\n...."}) {
-    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
-    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 5) << text;
-  }
-  EXPECT_THAT(parse_error("Hello\n\n..b.\nXXb.>\n....\n...."), HasSubstr("can be the title"));
-  EXPECT_EQ(parse_puzzle("abbc\nabbc\ndeef\ndghf\ni..j").row_count, 5);
-}
-
 TEST(AmbiguousGridTest, RejectsBlankCellsBetweenTabs) {
   for (const auto& [text, line_number] :
        std::map<std::string, int>{{"A\tA\t\tB\nC\t\t.\tB", 1},
@@ -973,48 +899,8 @@ TEST(AmbiguousGridTest, RejectsABlankRowOrLastColumnOfTabs) {
     EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
 }
 
-TEST(AmbiguousGridTest, ReadsATitleAsWideAsASquareLotOfDashes) {
-  const std::string text = "Level1\nCC-B--\n---B--\nXX-B-->\n------\n------";
-  EXPECT_THAT(summarize_entries(text + "\n------", {}, "lot.txt"), ElementsAre("Level1"));
-  const Diagnostic error = parse_diagnostic("\n" + text);
-  EXPECT_THAT(error.message, HasSubstr("delete it if it is the title"));
-  EXPECT_EQ(error.position.value_or(TextPosition{}).line, 2);
-}
-
-TEST(AmbiguousGridTest, TakesNoRowOfAnotherWidthForATitle) {
-  for (const std::string row : {"aabbd", "aabbdde", "Dbbaa", "abbc-", "pqqp-"}) {
-    EXPECT_THAT(parse_error(row + "\n---c--\nXX-c-- >\n------\n------\n------"),
-                HasSubstr("can be the title"))
-        << row;
-  }
-  EXPECT_THAT(parse_error("aabbd\n...c..\n...c..\nXX.... >"), HasSubstr("can be the title"));
-}
-
-TEST(AmbiguousGridTest, TakesNoRowOfATrayForATitle) {
-  for (const std::string row : {"abcc", "zqcc", "Abcc"})
-    EXPECT_EQ(parse_puzzle(row + "\n..dd\n.ee.\nff..\n....").row_count, 5) << row;
-}
-
-TEST(AmbiguousGridTest, TakesNoRowWhoseLabelsCompleteTheAlphabetForATitle) {
-  EXPECT_EQ(parse_puzzle("dboa\ncefg\nhijk\nlmn.").row_count, 4);
-  EXPECT_EQ(parse_puzzle("aoob\ncdde\ncdde\nfggh\nfijh").row_count, 5);
-  EXPECT_EQ(parse_puzzle("Xiib\nciib\ncjff\na.hd\n.ehg").row_count, 5);
-}
-
 TEST(AmbiguousGridTest, TakesNoExtraTabAfterTheLongestLabelForAlignment) {
   EXPECT_THAT(parse_error("blue\tblue\t\tred\nA\t.\tB\t"), HasSubstr("an extra tab"));
-}
-
-TEST(AmbiguousGridTest, TakesNoWordForARowOrAPuzzle) {
-  for (const char* text :
-       {"Book\n\naab.\naa..\n...c\n.dd.", "Rookie\naa..b.\n....b.\nXX..b.\n......\n......",
-        "Moon\nabbc\nabbc\ndeef\nd..f", "Hello\nabbc.\nabbc.", "Zoo\n..b\nAAb\n...",
-        "hello\n..b..\n..bcc", "Loop\n..b.\n..bc", "easy\naaa.\n.XX.\n....\n.bbb",
-        "Zoo\n\n..B.\nXXB.>\n....\n....", "book\n\n...B.\nXX.B.>\n....."}) {
-    EXPECT_THAT(parse_error(text), HasSubstr("can be the title")) << text;
-  }
-  EXPECT_EQ(parse_puzzle("Aoo").column_count, 3);
-  EXPECT_EQ(parse_puzzle("Aobb\noooc").row_count, 2);
 }
 
 TEST(JsonPackTest, QuotesTheOriginalTextOfASyntaxError) {

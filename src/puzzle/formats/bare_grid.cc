@@ -10,23 +10,22 @@
 #include <ranges>
 #include <utility>
 
-#include "puzzle/formats/grid_drawing.h"
+#include "puzzle/formats/grid_bounds.h"
 #include "puzzle/formats/importers.h"
+#include "puzzle/formats/outer_line.h"
 
 namespace neroli {
 namespace {
 
 using LineBlock = std::span<const TextLine>;
 
-CellGrid read_drawing_cells(const GridDrawing& drawing) {
-  CellGrid grid = parse_cell_grid("start", drawing.rows);
-  translate_foreign_empty_symbols(grid);
-  return grid;
+CellGrid read_block_cells(LineBlock lines, const ReadOptions& options) {
+  return read_drawing_cells(find_grid_bounds(lines, options).drawing.rows);
 }
 
 // Removes a border of "#", or of Fogleman's "x".
 void remove_lot_frame(GridDrawing& drawing) {
-  CellGrid framed = read_drawing_cells(drawing);
+  CellGrid framed = read_drawing_cells(drawing.rows);
   if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
   remove_wall_frame(framed, drawing);
 }
@@ -35,7 +34,7 @@ void remove_lot_frame(GridDrawing& drawing) {
 // labels, so together they have disconnected pieces.
 bool is_single_grid(LineBlock lines, const ReadOptions& options) {
   try {
-    const CellGrid grid = read_drawing_cells(parse_drawing(lines, options));
+    const CellGrid grid = read_block_cells(lines, options);
     return std::ranges::all_of(
         collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
           return piece.first == "o" || piece.first == "x" ||
@@ -48,7 +47,7 @@ bool is_single_grid(LineBlock lines, const ReadOptions& options) {
 
 bool can_be_start_and_goal(LineBlock first, LineBlock second, const ReadOptions& options) {
   const auto format_block = [&](LineBlock block) {
-    CellGrid grid = read_drawing_cells(parse_drawing(block, options));
+    CellGrid grid = read_block_cells(block, options);
     replace_cells(grid, "x", "#");
     return format_grid_text(grid);
   };
@@ -58,17 +57,6 @@ bool can_be_start_and_goal(LineBlock first, LineBlock second, const ReadOptions&
   } catch (const PuzzleError&) {
     return false;
   }
-}
-
-// Returns the tiles in ascending order before the empty cell, if `grid` has exactly those cells.
-std::optional<CellGrid> make_ordered_tiles(const CellGrid& grid) {
-  if (grid.row_count < 2 || grid.column_count < 2 || !has_cell(grid, "1")) return std::nullopt;
-  CellGrid ordered = make_empty_grid("goal", grid.row_count, grid.column_count);
-  for (std::size_t tile = 1; tile < ordered.cells.size(); ++tile) {
-    ordered.cells[tile - 1] = std::to_string(tile);
-  }
-  if (!std::ranges::is_permutation(grid.cells, ordered.cells)) return std::nullopt;
-  return ordered;
 }
 
 // Writes "." for Fogleman's "o" and "#" for his "x", unless the grid has other lower-case labels.
@@ -160,7 +148,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
                                                Edge stated_exit) {
   const bool is_lot_required = options.kind || options.target || drawing.exit;
   remove_lot_frame(drawing);
-  CellGrid grid = read_drawing_cells(drawing);
+  CellGrid grid = read_drawing_cells(drawing.rows);
   const LotExit exit = drawing.exit.value_or(get_default_exit(grid.row_count));
   ImportedPuzzle imported;
   translate_fogleman_symbols(grid, exit, options, imported.warnings);
@@ -168,7 +156,11 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
       collect_labeled_cells(grid, kDrawingSymbols),
       [&](const auto& piece) { return is_vehicle(piece.second, grid.column_count); });
   if (!is_lot_required && !has_only_vehicles) return std::nullopt;
-  check_no_vehicle_zero(parse_cell_grid("start", drawing.rows));
+  CellGrid written = grid;
+  written.cells.clear();
+  for (const RowCells& row : split_drawing_cells(drawing.rows))
+    written.cells.insert(written.cells.end(), row.begin(), row.end());
+  check_no_vehicle_zero(written);
   if (!is_lot_required && !drawing.exit && grid.row_count != grid.column_count) {
     throw PuzzleError({.message = "the grid can be a parking or a sliding puzzle; pass --kind "
                                   "sliding, or --kind parking with --target LABEL",
@@ -254,18 +246,27 @@ void check_no_rule_row(const GridDrawing& drawing) {
   }
 }
 
+void check_no_hyphen_separators(const GridDrawing& drawing) {
+  if (!can_have_hyphen_separators(drawing.rows)) return;
+  throw add_text_position(
+      make_literal_grid_error({.message = "each \"-\" can be a cell or separate two cells; write "
+                                          "a space for a separator"}),
+      {.line = drawing.rows.front().number});
+}
+
 std::ptrdiff_t count_tabs(const char* begin, const char* end) {
   return std::count(begin, end, '\t');
 }
 
 // Returns the position of each cell of `drawing` in a spreadsheet, where each tab ends a cell and a
 // line of tabs is a row. Returns no position unless tabs separate all cells.
-std::vector<CellOffset> list_spreadsheet_positions(LineBlock lines, const GridDrawing& drawing) {
+std::vector<CellOffset> list_spreadsheet_positions(LineBlock lines, const GridDrawing& drawing,
+                                                   int column_count) {
   std::vector<CellOffset> positions;
   const char* previous_line_end = nullptr;
   for (const TextLine& row : drawing.rows) {
     const std::vector<std::string_view> cells = split_fields(row.text);
-    if (cells.size() < 2) return {};
+    if (cells.size() < 2 || std::cmp_not_equal(cells.size(), column_count)) return {};
     const std::string_view line =
         lines.size() == 1 ? row.text
                           : std::ranges::find(lines, row.number, &TextLine::number)->text;
@@ -330,7 +331,7 @@ bool has_initial_blank_cell(LineBlock lines, const GridDrawing& drawing, int ind
 
 // `grid` has the tokens of `drawing`, which omit the blank cells of a spreadsheet.
 void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing, const CellGrid& grid) {
-  std::vector<CellOffset> positions = list_spreadsheet_positions(lines, drawing);
+  std::vector<CellOffset> positions = list_spreadsheet_positions(lines, drawing, grid.column_count);
   if (positions.empty()) return;
   const auto get_row = [&](int row) {
     return std::span(positions).subspan(static_cast<std::size_t>(row) * grid.column_count,
@@ -409,7 +410,8 @@ bool contradicts_definition(const std::string& key, const std::string& value,
       const Metric metric = parse_metric(name);
       return metric != resolve_puzzle(definition).puzzle.metric;
     }
-    if (definition.kind != PuzzleKind::kParking) return false;
+    if (definition.kind != PuzzleKind::kParking)
+      return key == "goal" && !definition.goals.empty() && next_word != "moves";
     if (key == "exit") {
       const Edge edge = definition.exit.value_or(Edge::kRight);
       definition.exit = parse_edge(name);
@@ -428,9 +430,9 @@ bool contradicts_definition(const std::string& key, const std::string& value,
 // The pieces of a start and of its goal can touch across the blank line, so that `lines`, which end
 // with `second`, also form one grid. A square lot whose vehicles that line cuts is not ambiguous.
 void check_no_touching_goal(LineBlock lines, LineBlock second, const ReadOptions& options) {
-  const CellGrid goal = read_drawing_cells(parse_drawing(second, options));
+  const CellGrid goal = read_block_cells(second, options);
   if (collect_labeled_cells(goal, ".#-_<>^ox0").empty()) return;
-  const CellGrid grid = read_drawing_cells(parse_drawing(lines, options));
+  const CellGrid grid = read_block_cells(lines, options);
   if (options.kind != PuzzleKind::kSliding && grid.row_count == grid.column_count &&
       can_be_lot(grid) && !can_be_lot(goal)) {
     return;
@@ -451,9 +453,9 @@ struct UnframedBoard {
 
 std::optional<UnframedBoard> try_read_board(LineBlock lines, const ReadOptions& options) {
   try {
-    GridDrawing drawing = parse_drawing(lines, options);
+    GridDrawing drawing = find_grid_bounds(lines, options).drawing;
     remove_lot_frame(drawing);
-    CellGrid grid = read_drawing_cells(drawing);
+    CellGrid grid = read_drawing_cells(drawing.rows);
     auto pieces = collect_labeled_cells(grid, kDrawingSymbols);
     for (const char* symbol : {"o", "x"}) pieces.erase(symbol);
     return UnframedBoard{std::move(drawing), std::move(grid), pieces.size()};
@@ -519,11 +521,12 @@ bool can_be_key_and_value(std::string_view title, std::string_view key, std::str
                               [&](const char* idiom) { return boost::iends_with(prefix, idiom); });
 }
 
-// A title such as "exit: left" can be meant as a key, which a bare grid does not have.
-void check_no_key_in_title(std::string_view title, const CellGrid& grid,
-                           const PuzzleDefinition& definition, const ReadOptions& options) {
+// A title or a note such as "exit: left" can be meant as a key, which a bare grid does not have.
+void check_no_key_in_text(const TextLine& line, const CellGrid& grid,
+                          const PuzzleDefinition& definition, const ReadOptions& options) {
+  const std::string_view title = line.text;
   const std::vector<std::string_view> words =
-      split_fields(title.substr(0, kMaxNameBytes), " \t:=,;.()[]\"'");
+      split_fields(title.substr(0, kMaxNameBytes), " \t#:=,;.()[]\"'");
   // A vertical target is valid only together with its exit.
   PuzzleDefinition with_all_keys = definition;
   for (std::size_t index = 1; index < words.size(); ++index) {
@@ -540,11 +543,47 @@ void check_no_key_in_title(std::string_view title, const CellGrid& grid,
         !contradicts_definition(key, value, next_word, grid, with_all_keys, options)) {
       continue;
     }
-    throw make_literal_grid_error(
-        {.message = fmt::format("the first line can be a title or set the {0}; to set it, use the "
-                                "TOML keys start and {0}",
-                                key)});
+    throw add_text_position(
+        make_literal_grid_error(
+            {.message = fmt::format("the line can be a title or note, or set the {0}; to set it, "
+                                    "use the TOML keys start and {0}",
+                                    key)}),
+        {.line = line.number});
   }
+}
+
+// True if `block` is only text above or below the grid of the adjacent `other_block`.
+bool is_text_of_grid(LineBlock block, LineBlock other_block, const ReadOptions& options) {
+  const LineBlock lines(std::min(block.begin(), other_block.begin()),
+                        std::max(block.end(), other_block.end()));
+  if (lines.size() > std::size_t{2} * kMaxBoardSide) return false;
+  if (block.size() == 1 && !has_joined_rows(block[0].text) && other_block.size() > 1) {
+    // A line that can also be a row is no puzzle either; its grid gets the error.
+    const OuterLine outer = analyze_outer_line(block[0], lines);
+    if (outer.has_word || outer.has_only_labels) return true;
+  }
+  try {
+    const std::vector<TextLine> text_lines = find_grid_bounds(lines, options).text_lines;
+    return std::ranges::includes(text_lines, block, {}, &TextLine::number, &TextLine::number);
+  } catch (const PuzzleError&) {
+    return false;
+  }
+}
+
+// Joins each block of only text to the next block, or the last one to the previous block.
+std::vector<LineBlock> join_text_blocks(std::span<const LineBlock> blocks,
+                                        const ReadOptions& options) {
+  std::vector<LineBlock> grids;
+  for (const LineBlock block : blocks | std::views::reverse) {
+    const bool is_note = grids.size() == 1 && is_text_of_grid(grids.back(), block, options);
+    if (is_note || (!grids.empty() && is_text_of_grid(block, grids.back(), options))) {
+      grids.back() = {block.begin(), grids.back().end()};
+    } else {
+      grids.push_back(block);
+    }
+  }
+  std::ranges::reverse(grids);
+  return grids;
 }
 
 }  // namespace
@@ -564,6 +603,7 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
   if (has_grid_per_line) return blocks;
   const bool is_double_spaced = blocks.size() == lines.size();
   if (is_double_spaced) return {lines};
+  blocks = join_text_blocks(blocks, options);
   const bool can_have_goal = options.format == PuzzleFormat::kAuto && blocks.size() == 2 &&
                              can_be_start_and_goal(blocks[0], blocks[1], options);
   if (is_single_grid(lines, options)) {
@@ -572,9 +612,6 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
       check_no_merged_pack(lines, blocks, options);
     return {lines};
   }
-  // A single line above a blank one can be an ambiguous title, which is no puzzle of a pack.
-  if (blocks.size() > 1 && blocks[0].size() == 1)
-    check_unambiguous_title(lines.first(1 + blocks[1].size()), options);
   if (can_have_goal) {
     throw PuzzleError(
         {.message = "the second grid can be a goal or another puzzle; for a goal use the TOML keys "
@@ -588,20 +625,29 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
 
 ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
                            std::vector<TextLine>& start_rows, Edge stated_exit) {
-  const GridDrawing drawing = parse_drawing(lines, options);
+  const BoundedGrid bounded = find_grid_bounds(lines, options);
+  const GridDrawing& drawing = bounded.drawing;
   start_rows = drawing.rows;
-  const CellGrid grid = read_drawing_cells(drawing);
-  if (options.format == PuzzleFormat::kAuto) check_no_blank_cell(lines, drawing, grid);
+  if (bounded.ambiguity && bounded.ambiguity->option.empty()) throw PuzzleError(*bounded.ambiguity);
+  const CellGrid grid = read_drawing_cells(drawing.rows);
+  // --format grid cannot remedy an invalid cell.
+  check_cell_symbols(grid, kDrawingSymbols);
+  if (options.format == PuzzleFormat::kAuto) {
+    check_no_blank_cell(bounded.drawing_lines, drawing, grid);
+    check_no_hyphen_separators(drawing);
+  }
   check_plausible_grid(grid, options);
-  check_no_lone_title(lines, options);
+  if (bounded.ambiguity) throw PuzzleError(*bounded.ambiguity);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;
   if (options.kind != PuzzleKind::kSliding)
     imported = import_drawn_lot(drawing, options, start_rows, stated_exit);
   if (!imported) imported = import_drawn_tray(grid, options);
-  if (options.format == PuzzleFormat::kAuto)
-    check_no_key_in_title(drawing.title, grid, imported->definition, options);
-  imported->definition.name = drawing.title;
+  if (options.format == PuzzleFormat::kAuto) {
+    for (const TextLine& line : bounded.text_lines)
+      check_no_key_in_text(line, grid, imported->definition, options);
+  }
+  imported->definition.name = bounded.title;
   return std::move(*imported);
 }
 

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "puzzle/cell_grid.h"
+#include "puzzle/formats/csv_table.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/parking_lot.h"
 
@@ -33,7 +34,10 @@ BoardRow split_row(std::string_view line) {
   return row;
 }
 
-bool is_count(std::string_view field) { return parse_integer(field).value_or(-1) >= 0; }
+// An unknown count is negative, "-" or "?".
+bool is_count(std::string_view field) {
+  return parse_integer(field) || parse_csv_integer(field) || field == "-" || field == "?";
+}
 
 bool has_only_board_characters(std::string_view board) {
   const auto is_cell = [](char character) {
@@ -269,9 +273,9 @@ ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options
                                       quote_text(trim_whitespace(line.text))));
   }
   ImportedPuzzle imported = import_board(crop_line(line, row.board), options, start_rows);
-  if (row.board_index == 1) imported.stated_moves = parse_integer(row.other_fields[0]);
+  if (row.board_index == 1) imported.stated_moves = parse_stated_count(row.other_fields[0]);
   if (row.other_fields.size() > row.board_index) {
-    imported.stated_positions = parse_integer(row.other_fields[row.board_index]);
+    imported.stated_positions = parse_stated_count(row.other_fields[row.board_index]);
   }
   if (imported.format == PuzzleFormat::kHuarongDao && imported.stated_moves == 0U) {
     imported.stated_moves.reset();  // 0 means unsolvable.

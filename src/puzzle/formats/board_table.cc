@@ -18,12 +18,6 @@ namespace {
 
 const ColumnNames kBoardColumn{"board"};
 
-std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
-  const std::int64_t count = parse_csv_integer(text).value_or(-1);
-  if (count < 0) return std::nullopt;
-  return count;
-}
-
 constexpr std::size_t kMinBoardCellCount = 9;
 constexpr std::string_view kTilePuzzle = "12/34/50";
 

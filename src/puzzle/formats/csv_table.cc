@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <cmath>
 #include <memory>
@@ -233,6 +234,8 @@ void check_no_row_in_header(const CsvRecord& header, const RowLayout& layout) {
 std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
   std::string number(text);
   std::ranges::replace(number, ',', '.');
+  boost::replace_first(number, "\u2212", "-");
+  if (number.starts_with('+')) number.erase(0, 1);
   const char* const end = number.data() + number.size();
   constexpr double kMaxExactInteger = 0x1p53;
   double value = 0;
@@ -241,6 +244,12 @@ std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
                           value == std::floor(value) && std::abs(value) <= kMaxExactInteger;
   if (!is_integer) return std::nullopt;
   return static_cast<std::int64_t>(value);
+}
+
+std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
+  const std::int64_t count = parse_csv_integer(text).value_or(-1);
+  if (count < 0) return std::nullopt;
+  return count;
 }
 
 bool is_csv_header(std::string_view line, ColumnNames names) {

@@ -26,8 +26,12 @@ using ColumnNames = std::initializer_list<std::string_view>;
 // True if its argument can be a value of the key column.
 using KeyPredicate = bool (*)(std::string_view);
 
-// Like parse_integer, but also accepts 3.0, 3,00 and 3E+00, as spreadsheets write them.
+// Like parse_integer, but also accepts +3, 3.0, 3,00, 3E+00 and the minus sign U+2212, as
+// spreadsheets write them.
 std::optional<std::int64_t> parse_csv_integer(std::string_view text);
+
+// Returns a source's own figure. A negative one means that the source does not know it.
+std::optional<std::uint64_t> parse_stated_count(std::string_view text);
 
 // True if `line` is a CSV record with a field that is one of `names`.
 bool is_csv_header(std::string_view line, ColumnNames names);

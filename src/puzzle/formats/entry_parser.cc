@@ -10,7 +10,6 @@
 #include "puzzle/enum_names.h"
 #include "puzzle/formats/board_table.h"
 #include "puzzle/formats/format_recognition.h"
-#include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/formats/native_keys.h"
@@ -122,6 +121,8 @@ class EntryParser {
 
   void add_csv_file() {
     if (add_board_table()) return;
+    if (find_csv_header(lines_) == lines_.size() && begins_with_car_lines(lines_))
+      return add_car_lines();
     check_puzzle_size(text_);
     add_entry(file_entry_, [&] { return import_car_list(lines_, file_entry_.name, options_); });
   }
@@ -177,10 +178,8 @@ class EntryParser {
   void add_grids() {
     const auto grids = split_grids(lines_, options_);
     for (const std::span<const TextLine> grid : grids) {
-      add_entry(make_pack_entry(grid.front().number, grids.size()), [&] {
-        if (grids.size() > 1) check_no_title_in_pack(grid, options_);
-        return import_grid(grid, options_, start_rows_);
-      });
+      add_entry(make_pack_entry(grid.front().number, grids.size()),
+                [&] { return import_grid(grid, options_, start_rows_); });
     }
   }
 

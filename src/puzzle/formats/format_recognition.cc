@@ -35,6 +35,17 @@ bool is_short_parking_board(std::string_view line) {
   }
 }
 
+// True for a line such as "A,A,.,B" or "4:0:3": short cells, of which one can be empty.
+bool is_separated_grid_row(std::string_view line) {
+  const std::vector<std::string_view> fields = split_fields(line, " \t,;:\"/");
+  const auto is_short_cell = [](std::string_view field) {
+    return field.size() <= 2 && (has_only_drawing_characters(field) || field == "*");
+  };
+  return line.find_first_of(",;:\t") != std::string_view::npos && fields.size() > 1 &&
+         line.find_first_of("._-0ox*") != std::string_view::npos &&
+         std::ranges::all_of(fields, is_short_cell);
+}
+
 // True if the header lines.front() has one column, and is followed by a row of a grid and by no
 // line with a whole board.
 bool is_grid_title(std::span<const TextLine> lines) {
@@ -171,8 +182,8 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
     return PuzzleFormat::kToml;
   if (std::ranges::any_of(keyed_lines, is_jimslide_command, &TextLine::text))
     return PuzzleFormat::kJimSlide;
-  if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
   if (has_header && is_car_list_header(lines[header_index].text)) return PuzzleFormat::kCarCsv;
+  if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
   const bool is_inside_block = has_header && header_index > 0 &&
                                lines[header_index - 1].number + 1 == lines[header_index].number;
   const bool is_table = has_header && (has_csv_extension || is_inside_block ||
@@ -186,10 +197,11 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
                        .option = "format",
                        .candidates = {"fogleman", "grid"}});
   }
+  if (!has_line(is_car_line) && has_line(is_separated_grid_row)) return PuzzleFormat::kGrid;
   if (has_csv_extension) return PuzzleFormat::kCarCsv;
-  // The first line of a grid can be a title.
+  // The first lines of a grid can be text.
   if (has_only_drawing_characters(first_line) ||
-      (lines.size() > 2 && has_only_drawing_characters(lines[1].text))) {
+      (lines.size() > 1 && has_line(has_only_drawing_characters))) {
     return PuzzleFormat::kGrid;
   }
   throw PuzzleError(

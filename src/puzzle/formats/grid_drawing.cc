@@ -1,18 +1,12 @@
 #include "puzzle/formats/grid_drawing.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/predicate.hpp>
-#include <regex>
+#include <boost/algorithm/string/replace.hpp>
 #include <utility>
 
 namespace neroli {
 namespace {
-
-using RowCells = std::vector<std::string_view>;
 
 // Sets of UTF-8 characters.
 constexpr std::string_view kFrameSides = "|│┃║";
@@ -39,322 +33,12 @@ void set_exit(GridDrawing& drawing, Edge edge, std::size_t lane, std::string_vie
   drawing.is_exit_marked_by_k |= marker == "K";
 }
 
-// A space before an exit marker must not turn the rows into tokens, so most rows decide.
-std::vector<RowCells> split_drawing_cells(std::span<const TextLine> rows) {
-  const bool has_tokens =
-      2 * std::ranges::count_if(rows, has_inner_whitespace, &TextLine::text) > std::ssize(rows);
-  std::vector<RowCells> cells;
-  for (const TextLine& row : rows) {
-    cells.push_back(split_row_cells(row.text, has_tokens));
-    std::erase(cells.back(), " ");
-  }
-  return cells;
-}
-
 TextLine crop_to_cells(const TextLine& row, std::string_view first, std::string_view last) {
   return crop_line(row, {first.begin(), last.end()});
 }
 
-std::vector<std::int64_t> parse_size_numbers(std::string_view line) {
-  std::vector<std::int64_t> numbers;
-  for (const std::string_view field : split_fields(line, " \t,x")) {
-    const std::optional<std::int64_t> number = parse_integer(field);
-    if (!number || field.size() > 2 || numbers.size() == 2) return {};
-    numbers.push_back(*number);
-  }
-  return numbers;
-}
-
-bool is_size_line(std::string_view line) { return !parse_size_numbers(line).empty(); }
-
-bool has_word(std::string_view line) {
-  const auto is_lower_case = [](char byte) { return byte >= 'a' && byte <= 'z'; };
-  return std::ranges::any_of(split_fields(line, " \t:,-0123456789"), [&](std::string_view field) {
-    return field.size() > 2 && std::ranges::all_of(field.substr(1), is_lower_case) &&
-           field.find_first_not_of(std::string{field[1], 'o', 'x'}, 1) != std::string_view::npos;
-  });
-}
-
 bool begins_with_frame_side(std::string_view row) {
   return is_in_set(split_characters(trim_whitespace(row)).front(), kFrameSides);
-}
-
-bool is_frame_rule(const TextLine& line, Edge edge) {
-  return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
-    return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
-  });
-}
-
-// Returns the last of `rows` that is neither a frame nor an exit marker, or else the first.
-std::string_view find_last_cell_row(std::span<const TextLine> rows) {
-  while (rows.size() > 1 && is_frame_rule(rows.back(), Edge::kBottom))
-    rows = rows.first(rows.size() - 1);
-  return trim_whitespace(rows.back().text);
-}
-
-bool has_lower_case_label(std::string_view row) {
-  return !is_exit_marker(trim_whitespace(row), Edge::kBottom) &&
-         row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
-}
-
-// True for a row such as "..AA. >", whose only space does not separate cells.
-bool has_only_space_at_arrow(std::string_view row) {
-  const RowCells fields = split_fields(row);
-  return fields.size() == 2 && (is_in_set(fields[0], "<←") || is_in_set(fields[1], ">→"));
-}
-
-// True if `line` is as wide as the `rows` below it, but is made of words that share no cell with
-// them.
-bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) {
-  if (rows.size() < 2 || !has_word(line)) return false;
-  const std::string_view last_row = find_last_cell_row(rows);
-  if (has_only_space_at_arrow(last_row)) return false;
-  const bool has_tokens = has_inner_whitespace(last_row);
-  const RowCells cells = split_row_cells(line, has_tokens);
-  const auto is_title_cell = [](std::string_view cell) {
-    return is_piece_label(cell) || cell == "-" || cell == "#";
-  };
-  if (cells.size() != split_row_cells(last_row, has_tokens).size() ||
-      !std::ranges::all_of(cells, is_title_cell) || !is_piece_label(cells.back())) {
-    return false;
-  }
-  const auto has_repeated_cell = std::ranges::adjacent_find(cells) != cells.end();
-  if (has_tokens) {
-    return !has_repeated_cell && std::ranges::none_of(rows, has_word, &TextLine::text);
-  }
-  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
-  if (std::ranges::none_of(rows, has_lower_case_label, &TextLine::text)) {
-    return is_capitalized || !has_repeated_cell;
-  }
-  return is_capitalized && rows.front().text.find(line[0]) == std::string_view::npos &&
-         !has_repeated_cell;
-}
-
-// True if `line` is as wide as the `rows` below it, but is letters and then a number, such as
-// "LOT-01". No piece continues below it, and the labels there do not mix letters and digits.
-bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows) {
-  static const std::regex title_pattern(
-      R"(([A-Za-z])(?!\1)([A-Za-z]+[-_.#]?|[-_#]?(?=\d\d))0*[1-9]\d*)");
-  if (rows.size() < 2 || line.size() > kMaxBoardSide ||
-      !std::regex_match(line.begin(), line.end(), title_pattern)) {
-    return false;
-  }
-  // Unless several digits or a separator such as "-" follow, "AB" and "ABB" are labels rather than
-  // a word.
-  const std::string_view letters = line.substr(0, line.find_first_of("-_.#0123456789"));
-  const char next_character = line[letters.size()];
-  const bool has_one_digit = line.find_first_of("0123456789") == line.size() - 1;
-  if (has_one_digit && std::string_view("-_#").find(next_character) == std::string_view::npos &&
-      (std::ranges::adjacent_find(letters) != letters.end() ||
-       (letters.size() == 2 && next_character != '.'))) {
-    return false;
-  }
-  const std::string_view next_row = trim_whitespace(rows.front().text);
-  if (line.size() != next_row.size()) return false;
-  for (std::size_t index = 0; index < line.size(); ++index) {
-    if (line[index] == next_row[index] && is_piece_label(line.substr(index, 1))) return false;
-  }
-  const auto has_label_in = [rows](std::string_view labels) {
-    return std::ranges::any_of(rows, [labels](const TextLine& row) {
-      return row.text.find_first_of(labels) != std::string_view::npos;
-    });
-  };
-  return !has_label_in("123456789") ||
-         !(has_label_in("ABCDEFGHIJKLMNOPQRSTUVWXYZ") ||
-           std::ranges::any_of(rows, has_lower_case_label, &TextLine::text));
-}
-
-// Returns the nonblank `row` without an arrow or a spaced "K" at either end.
-std::string_view remove_exit_markers(std::string_view row) {
-  row = trim_whitespace(row);
-  for (const std::string_view marker : {"<", "←", "K "}) {
-    if (row.starts_with(marker)) row.remove_prefix(marker.size());
-  }
-  for (const std::string_view marker : {">", "→", " K"}) {
-    if (row.ends_with(marker)) row.remove_suffix(marker.size());
-  }
-  return row;
-}
-
-RowCells split_unmarked_cells(std::string_view row) {
-  row = remove_exit_markers(row);
-  return split_row_cells(row, has_inner_whitespace(row));
-}
-
-// Returns the number of labels of `line` that continue neither beside it nor in `next_row`, or
-// nullopt if the two have different numbers of cells.
-std::optional<int> count_isolated_labels(std::string_view line, std::string_view next_row) {
-  const RowCells cells = split_unmarked_cells(line);
-  const RowCells next_cells = split_unmarked_cells(next_row);
-  if (cells.size() != next_cells.size()) return std::nullopt;
-  int isolated_count = 0;
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    const std::string_view cell = cells[index];
-    const bool has_neighbor = cell == next_cells[index] ||
-                              (index > 0 && cell == cells[index - 1]) ||
-                              (index + 1 < cells.size() && cell == cells[index + 1]);
-    if (!has_neighbor && !is_in_set(cell, ".-_0ox#")) ++isolated_count;
-  }
-  return isolated_count;
-}
-
-// True if `line` has as many cells as `next_row`, and each of its labels continues beside or below.
-// If `line` begins in lower case, one label can be mistyped.
-bool is_vehicle_row(std::string_view line, std::string_view next_row) {
-  const std::optional<int> isolated_count = count_isolated_labels(line, next_row);
-  return isolated_count == 0 || (isolated_count == 1 && line[0] >= 'a' && line[0] <= 'z');
-}
-
-// True if most labels of `line`, a row without spaces, continue beside it or occur in `next_row`.
-bool has_mostly_vehicles(std::string_view line, std::string_view next_row) {
-  int balance = 0;
-  for (std::size_t index = 0; index < line.size(); ++index) {
-    if (is_in_set(line.substr(index, 1), ".0ox#")) continue;
-    const bool has_neighbor = next_row.find(line[index]) != std::string_view::npos ||
-                              (index > 0 && line[index] == line[index - 1]) ||
-                              (index + 1 < line.size() && line[index] == line[index + 1]);
-    balance += has_neighbor ? 1 : -1;
-  }
-  return balance > 0;
-}
-
-// True if `line`, which is_title accepts, can be an invalid row of the `rows`, whose last row with
-// a piece has the exit marker. A word of mostly isolated labels can be one only if it has their
-// width, rows of "-" follow the marker, and the `rows` are no square lot.
-bool can_be_invalid_row(std::string_view line, std::span<const TextLine> rows) {
-  const std::string_view last_row = find_last_cell_row(rows);
-  const RowCells cells = split_unmarked_cells(line);
-  const auto is_cell = [](std::string_view cell) {
-    return is_piece_label(cell) || is_in_set(cell, ".-_#");
-  };
-  const bool has_marker = remove_exit_markers(last_row) != last_row;
-  if (!has_marker || begins_with_frame_side(last_row) ||
-      has_inner_whitespace(line) != has_inner_whitespace(remove_exit_markers(last_row)) ||
-      !std::ranges::all_of(cells, is_cell)) {
-    return false;
-  }
-  const std::size_t width = split_unmarked_cells(last_row).size();
-  const std::string_view last_line = trim_whitespace(rows.back().text);
-  const bool has_final_dashes =
-      last_line != last_row && split_unmarked_cells(last_line).size() == width;
-  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
-  const std::optional<int> isolated_count = count_isolated_labels(line, rows.front().text);
-  if (!isolated_count) {
-    return !has_inner_whitespace(line) && has_mostly_vehicles(line, rows.front().text) &&
-           (!is_capitalized ||
-            (has_final_dashes && std::ranges::any_of(rows, has_lower_case_label, &TextLine::text)));
-  }
-  if (has_final_dashes && rows.size() != width) return true;
-  return *isolated_count <= std::ssize(cells) / (is_capitalized ? 3 : 2);
-}
-
-// True for three or more letters, of which only the first can be upper case.
-bool is_single_word(std::string_view line) {
-  return line.size() > 2 && is_piece_label(line) && line[0] >= 'A' &&
-         line.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) == std::string_view::npos;
-}
-
-// True for letters such as "Abcc", which follow the alphabet like the labels of a first row.
-bool is_label_sequence(std::string_view line) {
-  const std::string labels = boost::to_lower_copy(std::string(line));
-  return std::ranges::is_sorted(labels) && labels.back() - labels.front() <= std::ssize(labels);
-}
-
-// True if the lower-case labels of `line` and the `rows` follow "a" without a gap, as in a shuffled
-// tray. "o" and "x" can be labels or symbols, so `line` needs another letter.
-bool completes_alphabet(std::string_view line, std::span<const TextLine> rows) {
-  std::string text(line);
-  for (const TextLine& row : rows) text += row.text;
-  bool has_gap = false;
-  bool has_own_label = false;
-  for (const char label : std::string_view("abcdefghijklmnpqrstuvwyz")) {
-    const std::size_t index = text.find(label);
-    if (index != std::string::npos && has_gap) return false;
-    has_gap |= index == std::string::npos;
-    has_own_label |= index < line.size();
-  }
-  return has_own_label;
-}
-
-bool is_square_lot(std::span<const TextLine> rows) {
-  try {
-    CellGrid grid = parse_cell_grid("start", rows);
-    translate_foreign_empty_symbols(grid);
-    return grid.row_count == grid.column_count && can_be_lot(grid);
-  } catch (const PuzzleError&) {
-    return false;
-  }
-}
-
-// True if `line` is one word such as "Book" that is as wide as the `rows`, but unlike them.
-bool is_word_above_grid(std::string_view line, std::span<const TextLine> rows) {
-  if (rows.size() < 2 || !is_single_word(line)) return false;
-  const bool is_capitalized = line[0] <= 'Z';
-  const bool has_foreign_o = line.find('o') != std::string_view::npos &&
-                             std::ranges::none_of(rows, [](const TextLine& row) {
-                               return row.text.find('o') != std::string_view::npos;
-                             });
-  if ((is_label_sequence(line) && !(is_capitalized && has_foreign_o)) ||
-      count_isolated_labels(line, rows.front().text).value_or(0) < (is_capitalized ? 1 : 2)) {
-    return false;
-  }
-  const bool has_vowel = has_foreign_o || line.find_first_of("aeiuy", 1) != std::string_view::npos;
-  const bool has_other_symbols = is_capitalized || has_foreign_o ||
-                                 std::ranges::none_of(rows, has_lower_case_label, &TextLine::text);
-  if (has_vowel && has_other_symbols && !trim_whitespace(rows.front().text).starts_with(line[0]) &&
-      !completes_alphabet(line, rows)) {
-    return true;
-  }
-  return (has_vowel || has_other_symbols) && has_word(line) && is_square_lot(rows);
-}
-
-// A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
-bool is_title(std::string_view line, std::span<const TextLine> rows) {
-  if (rows.size() < 2 || !has_word(line)) return false;
-  const std::string_view last_row = find_last_cell_row(rows);
-  if (begins_with_frame_side(last_row)) return !begins_with_frame_side(line);
-  if (is_vehicle_row(line, rows.front().text)) return false;
-  if (has_inner_whitespace(last_row)) {
-    const RowCells fields = split_fields(line);
-    return (fields.size() != split_fields(last_row).size() || has_only_space_at_arrow(last_row)) &&
-           std::ranges::count(fields, ".") == 0 &&
-           std::ranges::none_of(rows, has_word, &TextLine::text);
-  }
-  const bool has_other_width = line.size() != last_row.size();
-  if (std::ranges::any_of(rows, has_lower_case_label, &TextLine::text)) {
-    return has_inner_whitespace(line) && has_other_width;
-  }
-  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
-  return has_inner_whitespace(line) || (has_other_width && is_capitalized);
-}
-
-PuzzleError make_first_line_error(std::string_view role, const TextLine& line) {
-  return PuzzleError({.message = fmt::format("the first line can be the {0} or a row of the grid; "
-                                             "delete it if it is the {0}, or pass --format grid",
-                                             role),
-                      .position = TextPosition{.line = line.number},
-                      .option = "format",
-                      .candidates = {"grid"}});
-}
-
-void remove_title(GridDrawing& drawing, const ReadOptions& options) {
-  const std::string_view line = trim_whitespace(drawing.rows.front().text);
-  const std::span<const TextLine> rows = std::span(drawing.rows).subspan(1);
-  if (!is_title(line, rows)) {
-    if (options.format == PuzzleFormat::kGrid ||
-        !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows) ||
-          is_word_above_grid(line, rows) || boost::iequals(line, "board"))) {
-      return;
-    }
-    throw make_first_line_error("title", drawing.rows.front());
-  }
-  if (can_be_invalid_row(line, rows)) {
-    if (options.format == PuzzleFormat::kGrid) return;
-    throw make_first_line_error("title", drawing.rows.front());
-  }
-  const RowCells words = split_fields(line, " \t#/:");
-  drawing.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
-  drawing.rows.erase(drawing.rows.begin());
 }
 
 // Returns the index of the character of `rule` that is an exit marker or a gap.
@@ -523,36 +207,6 @@ void remove_side_marker(GridDrawing& drawing) {
   }
 }
 
-void remove_frame_and_marker(GridDrawing& drawing) {
-  remove_line_frame(drawing);
-  remove_marker_line(drawing, Edge::kTop);
-  remove_marker_line(drawing, Edge::kBottom);
-  remove_side_marker(drawing);
-}
-
-// Returns the drawing below a size line and up to two more numeric lines, if it has that size.
-std::optional<GridDrawing> parse_sized_drawing(GridDrawing drawing) {
-  std::vector<std::int64_t> numbers;
-  const bool is_size_on_one_line = parse_size_numbers(drawing.rows[0].text).size() == 2;
-  while (drawing.rows.size() > 2 && numbers.size() < 3 && is_size_line(drawing.rows[0].text)) {
-    std::ranges::copy(parse_size_numbers(drawing.rows[0].text), std::back_inserter(numbers));
-    drawing.rows.erase(drawing.rows.begin());
-    // A count line follows.
-    if (parse_size_numbers(drawing.rows[0].text).size() == 1 &&
-        !is_size_line(drawing.rows.back().text))
-      continue;
-    GridDrawing board = drawing;
-    remove_frame_and_marker(board);
-    const std::array size{std::ssize(board.rows), std::ssize(split_drawing_cells(board.rows)[0])};
-    const bool has_stated_size =
-        (!is_size_on_one_line && std::ranges::count(size, numbers[0]) == 2) ||
-        (numbers.size() > 1 && std::ranges::is_permutation(size, std::span(numbers).first(2)));
-    if (has_stated_size) return board;
-    break;
-  }
-  return std::nullopt;
-}
-
 // Returns the exit that the cell of the border would be, in the coordinates of the inner board.
 std::optional<LotExit> convert_border_cell(const CellGrid& grid, int row, int column) {
   if (column == 0) return LotExit{.edge = Edge::kLeft, .lane = row - 1};
@@ -571,48 +225,58 @@ bool has_only_drawing_characters(std::string_view line) {
   });
 }
 
-void check_unambiguous_title(std::span<const TextLine> lines, const ReadOptions& options) {
-  GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
-  remove_title(drawing, options);
+bool has_frame_side(std::string_view line) {
+  const RowCells characters = split_characters(trim_whitespace(line));
+  return is_in_set(characters.front(), kFrameSides) || is_in_set(characters.back(), kFrameSides);
 }
 
-void check_no_lone_title(std::span<const TextLine> lines, const ReadOptions& options) {
-  const std::string_view line = trim_whitespace(lines.front().text);
-  if (options.format != PuzzleFormat::kGrid && lines.size() == 1 && line[0] >= 'A' &&
-      line[0] <= 'Z' && has_word(line) && line.find_first_of("./") == std::string_view::npos) {
-    throw make_first_line_error("title", lines.front());
+bool is_frame_rule(const TextLine& line, Edge edge) {
+  return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
+    return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
+  });
+}
+
+std::string_view remove_row_borders(std::string_view row) {
+  row = trim_whitespace(row);
+  for (const std::string_view border : {"<=", "<", "←", "|", "│", "┃", "║"}) {
+    if (row.starts_with(border)) row = trim_whitespace(row.substr(border.size()));
   }
-}
-
-void check_no_title_in_pack(std::span<const TextLine> lines, const ReadOptions& options) {
-  if (options.format != PuzzleFormat::kGrid && lines.size() == 1 &&
-      is_single_word(trim_whitespace(lines.front().text))) {
-    throw make_first_line_error("title", lines.front());
+  for (const std::string_view border : {"=>", ">", "→", "|", "│", "┃", "║"}) {
+    if (row.ends_with(border)) row = trim_whitespace(row.substr(0, row.size() - border.size()));
   }
+  return row;
 }
 
-GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options) {
-  GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
-  if (lines.size() > std::size_t{2} * kMaxBoardSide) return drawing;
+std::vector<std::int64_t> parse_size_numbers(std::string_view line) {
+  const std::string text = boost::replace_all_copy(std::string(line), "×", "x");
+  std::vector<std::int64_t> numbers;
+  for (const std::string_view field : split_fields(text, " \t,;xX*\"")) {
+    const std::optional<std::int64_t> number = parse_integer(field);
+    if (!number || field.size() > 2 || numbers.size() == 2) return {};
+    numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+bool is_size_line(std::string_view line) { return !parse_size_numbers(line).empty(); }
+
+GridDrawing parse_drawing(std::span<const TextLine> lines) {
+  GridDrawing drawing;
   if (lines.size() == 1) {
-    drawing.rows.clear();
     TextLine rest = lines[0];
     for (const std::string_view row : split_fields(lines[0].text, "/")) {
       rest = crop_line(rest, {row.begin(), rest.text.end()});
       drawing.rows.push_back(crop_line(rest, trim_whitespace(row)));
     }
+    if (drawing.rows.empty()) drawing.rows.push_back(lines[0]);
     return drawing;
   }
-  remove_title(drawing, options);
-  std::optional<GridDrawing> sized = parse_sized_drawing(drawing);
-  if (!sized) {
-    remove_frame_and_marker(drawing);
-    return drawing;
-  }
-  const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
-  if (cells.front().size() != cells.back().size() || sized->exit) return std::move(*sized);
-  if (options.format == PuzzleFormat::kGrid) return drawing;
-  throw make_first_line_error("size", drawing.rows.front());
+  drawing.rows.assign(lines.begin(), lines.end());
+  remove_line_frame(drawing);
+  remove_marker_line(drawing, Edge::kTop);
+  remove_marker_line(drawing, Edge::kBottom);
+  remove_side_marker(drawing);
+  return drawing;
 }
 
 void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing) {

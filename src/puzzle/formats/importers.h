@@ -54,8 +54,9 @@ bool is_car_list_header(std::string_view line);
 ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
                                const ReadOptions& options);
 
-// Packs of "X Y h|v LENGTH" lines: car_lines.cc.
+// Packs of "[LABEL] X Y h|v LENGTH" lines: car_lines.cc.
 
+bool is_car_line(std::string_view line);
 bool begins_with_car_lines(std::span<const TextLine> lines);
 // Returns the lines of each puzzle.
 std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine> lines);

@@ -1,5 +1,7 @@
 // Tests of the importers and of format recognition, through parse_puzzle_entries.
 
+#include <fmt/core.h>
+
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/formats/test_helpers.h"
 #include "puzzle/position.h"
@@ -27,6 +29,17 @@ TEST(BoardRowTest, ReadsFoglemanLinesAndRows) {
   EXPECT_EQ(entry.format, PuzzleFormat::kFogleman);
   EXPECT_EQ(entry.stated_moves, 8U);
   EXPECT_EQ(entry.stated_positions, 57U);
+}
+
+TEST(BoardRowTest, ReadsSignedAndUnknownCounts) {
+  for (const auto& [count, expected] : std::map<std::string, std::optional<std::uint64_t>>{
+           {"-1", {}}, {"\u22121", {}}, {"?", {}}, {"-", {}}, {"+8", 8}, {"8.0", 8}}) {
+    const PuzzleEntry entry =
+        parse_puzzle_entries(fmt::format("{0} {1} {0}", count, kFoglemanBoard), "pack.txt").at(0);
+    EXPECT_EQ(entry.error, std::nullopt) << count;
+    EXPECT_EQ(entry.stated_moves, expected) << count;
+    EXPECT_EQ(entry.stated_positions, expected) << count;
+  }
 }
 
 TEST(BoardRowTest, ChoosesTheTargetOfAThinkFunLine) {

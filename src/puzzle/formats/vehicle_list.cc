@@ -98,6 +98,9 @@ CellGrid draw_vehicles(const VehicleList& list) {
       if (has_cell(grid, vehicle.label)) {
         throw PuzzleError("", fmt::format("car {} is listed more than once", vehicle.label));
       }
+      if (vehicle.length < 1) {
+        throw PuzzleError("", fmt::format("car {} has the length 0", vehicle.label));
+      }
       if (std::min(vehicle.row, vehicle.column) < list.origin) {
         throw PuzzleError(
             "", fmt::format("car {} begins off the board, whose coordinates count from {}",

@@ -98,6 +98,47 @@ TEST(CarLinesTest, ReadsALotWhoseFirstVehicleIsTheTarget) {
   EXPECT_THAT(parse_error("6\n2 0 h 2\n1 3 v 2"), HasSubstr("x is the row"));
 }
 
+constexpr const char* kLabeledLot = "..a.bb\n..a..c\nxxa..c\n......\n.ddd..\n......";
+
+TEST(CarLinesTest, ReadsLabeledVehiclesWithoutAHeader) {
+  const std::string cars = "a,2,0,v,3\nb,4,0,h,2\nc,5,1,v,2\nd,1,4,h,3\nx,0,2,h,2\n";
+  for (const char* heading :
+       {"6\n", "6,,,,\n", "6,6\n", "6x6\n", "+6\n", "6\n# Exported: 2027-01-08\n",
+        "Card 7,,,,\n6\n", "Spring pack\nCard 7\n6\n"}) {
+    for (const char separator : {',', ';', '\t', ' '}) {
+      std::string text = heading + cars + ",,,,\n";
+      std::ranges::replace(text, ',', separator);
+      EXPECT_EQ(parse_puzzle(text, {}, "lot.csv"), make_lot(kLabeledLot, "x")) << text;
+    }
+  }
+  EXPECT_EQ(parse_puzzle(cars, {}, "lot-6x6.csv"), make_lot(kLabeledLot, "x"));
+  EXPECT_EQ(parse_puzzle(cars, {.format = PuzzleFormat::kCarCsv, .board_size = 6}),
+            make_lot(kLabeledLot, "x"));
+  EXPECT_THAT(parse_error("6\ne,0,NaN,h,2\n" + cars, {}, "lot.csv"), HasSubstr("line 2: y is"));
+  EXPECT_EQ(parse_diagnostic(cars, {}, "lot.csv").option, "board_size");
+}
+
+TEST(CarLinesTest, FindsTheOnlyValidMeaningOfTheNumbers) {
+  for (const char* cars : {"a,V,3,1,3\nb,H,5,1,2\nc,V,6,2,2\nd,H,2,5,3\nx,H,1,3,2",
+                           "a,V,2,0,3\nb,H,4,0,2\nc,V,5,1,2\nd,H,1,4,3\nx,H,0,2,2",
+                           "a,0,2,v,3\nb,0,4,h,2\nc,1,5,v,2\nd,4,1,h,3\nx,2,0,h,2",
+                           "a,3,1,3,v\nb,5,1,2,h\nc,6,2,2,v\nd,2,5,3,h\nx,1,3,2,h",
+                           "a,3,v,2,0\nb,2,h,4,0\nc,2,v,5,1\nd,3,h,1,4\nx,2,h,0,2"}) {
+    EXPECT_EQ(parse_puzzle(cars, {.board_size = 6}), make_lot(kLabeledLot, "x")) << cars;
+  }
+}
+
+TEST(CarLinesTest, NamesTheOptionThatSettlesALabeledList) {
+  const std::string transposable = "6\nX,2,2,h,2\nB,4,1,v,2";
+  EXPECT_THAT(parse_diagnostic(transposable).candidates, ElementsAre("car-lines"));
+  EXPECT_EQ(parse_puzzle(transposable, {.format = PuzzleFormat::kCarLines}),
+            make_lot("......\n....B.\n..XXB.\n......\n......\n......", "X"));
+  EXPECT_THAT(parse_diagnostic("6\nB,3,1,v,2\nr,0,2,h,2").candidates, ElementsAre("r"));
+  EXPECT_EQ(parse_puzzle("6\nB,3,1,v,2\nr,0,2,h,2", {.target = "r"}), make_two_car_lot('r'));
+  EXPECT_THAT(parse_error("car,dir,row,col,len\nX,H,3,1,2", {}, "lot-6x6.csv"),
+              HasSubstr("lacks the column orientation"));
+}
+
 TEST(CarLinesTest, ReportsBadLotsAndKeepsTheOthers) {
   const std::vector<PuzzleEntry> entries = parse_puzzle_entries(
       "One\n6\n0 2 h 2\n.\nTwo\n6\n0 2 h\n.\n3\n6\n1 2 h 2\nFour\n5\n0 2 h 2", "pack.txt");

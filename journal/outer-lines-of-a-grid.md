@@ -1,0 +1,50 @@
+# Which lines of a bare grid are rows
+
+## Problem
+
+0.4.1 solved `easy` above a four-wide tray as one more row, and likewise titles in capitals and captions. It read `4-1-3` as five cells,
+and refused notes, car lists without a header and a count of `-1`. Models that tested the release found these. Four earlier fixes
+([bugs/first-row-read-as-title.md](bugs/first-row-read-as-title.md)) had each added a predicate for "this is a title" and kept "row" as the default.
+
+## Decision
+
+The default is now to ask. An outer line of only letters and digits is a row if it continues two cells of its neighbor, or if a size,
+a frame, a lot, complete tiles or a title fixes the row count. `outer_line.cc` compares one line with the rows. `grid_bounds.cc` tries the
+grid with and without each outer line, and accepts a reading only if it is the one that such evidence selects. Both ends use the same code.
+
+Car lists without a header work alike: of eight orders and origins of their three numbers, one must give a valid lot with the target in the exit row.
+
+## Measurements
+
+12,000 generated trays, lots and tile puzzles per seed, with five symbols for empty cells, separators, frames, markers, sizes, titles,
+captions, and a deleted cell in an outer row. The last seed was not used for tuning. A file with a deleted cell must be refused.
+
+| files | 0.4.1: right, refused, silently wrong | now |
+| --- | --- | --- |
+| Only a grid | 3,981, 337, 105 | 3,982, 441, 0 |
+| With a title | 1,318, 2,047, 80 | 3,077, 368, 0 |
+| With a caption | 0, 1,547, 59 | 1,334, 272, 0 |
+| With both | 0, 1,750, 71 | 1,529, 292, 0 |
+| With a deleted cell | 0, 705, 0 | 0, 705, 0 |
+
+477 files that 0.4.1 read are now refused; in all but 6, an outer row has only labels and continues under two cells. `--format grid` read all 441 refused
+plain grids correctly. The 1,161 example, workload and published puzzles read as before. `check` of 20,000 titled grids took 6.5 s instead of 4.0 s (one run).
+
+## Options tried
+
+| option | result |
+| --- | --- |
+| The rule alone, with a separate block for a line after a blank one | 11 silently wrong: `Book.` became a puzzle of its own, and `Zoo` below a titled grid a row. |
+| A title proves the last row too | Rejected: it says nothing about a caption. Below a title, only a last line without a word is a row. |
+| `o`, `0` and spaced letters count as "only letters" | 712 plain grids refused. Accepting such lines if they spell no word gave about 440. |
+| Any line with `.` is a row | `MOON.` was a row in 1 or 2 files per seed. Asking about a word before a period costs 4 shuffled trays. |
+| `--format grid` drops a word that is one cell too short or long | Rejected: it would drop a mistyped row for whoever always passes the option. That error names an edit instead. |
+
+## What failed
+
+The aim was 600 fewer lines; the directory has 500 more. The title predicates were under 300 lines, and telling text from a *mistyped* row needs about as
+many, now also for notes. The rest reads the new forms. The checks for dates, tabs and quotes guard against other misreadings, and stay.
+
+## Limits
+
+A word that continues two labels of its neighbor is a row, by the rule. So is a word of the grid's width between a title and the rows, if it has their letter case.

@@ -1,0 +1,204 @@
+#include "puzzle/formats/grid_bounds.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "puzzle/formats/outer_line.h"
+
+namespace neroli {
+namespace {
+
+using LineSpan = std::span<const TextLine>;
+
+constexpr std::size_t kMaxLineCount = std::size_t{2} * kMaxBoardSide;
+
+// What the content of a drawing proves about its number of rows.
+enum class RowCountProof : std::uint8_t {
+  kNone,
+  kPieces,  // Only vehicles, or complete lettered tiles, so no row is a word.
+  kShape,   // A square lot or complete tiles. With another row, they can still be a valid tray.
+  kExact,   // A size line, a frame, or a lot that can be no tray.
+};
+
+// One choice of the lines that are the drawing.
+struct GridReading {
+  LineSpan lines{};
+  GridDrawing drawing{};
+  RowCountProof proof = RowCountProof::kNone;
+};
+
+bool is_lot_stated(const GridDrawing& drawing, const ReadOptions& options) {
+  return drawing.exit || options.target || options.kind == PuzzleKind::kParking;
+}
+
+// True if `grid` has one empty cell, and once each of the first letters of the alphabet.
+bool has_complete_letter_tiles(const CellGrid& grid) {
+  std::string tiles = fmt::to_string(fmt::join(grid.cells, ""));
+  std::ranges::sort(tiles);
+  return std::string_view(".ABCDEFGHIJKLMNOPQRSTUVWXYZ").starts_with(tiles) ||
+         std::string_view(".abcdefghijklmnopqrstuvwxyz").starts_with(tiles);
+}
+
+RowCountProof find_row_count_proof(const GridDrawing& drawing, const ReadOptions& options) {
+  try {
+    const CellGrid grid = read_drawing_cells(drawing.rows);
+    const bool is_lot = can_be_lot(grid);
+    if (has_partial_frame(grid) || (is_lot && is_lot_stated(drawing, options)))
+      return RowCountProof::kExact;
+    if (make_ordered_tiles(grid) || (is_lot && grid.row_count == grid.column_count))
+      return RowCountProof::kShape;
+    return is_lot || has_complete_letter_tiles(grid) ? RowCountProof::kPieces
+                                                     : RowCountProof::kNone;
+  } catch (const PuzzleError&) {
+    return RowCountProof::kNone;
+  }
+}
+
+// True if `size_numbers`, one side or both in either order, are the size of `drawing`.
+bool has_stated_size(const GridDrawing& drawing, std::span<const std::int64_t> size_numbers) {
+  const std::array size{std::ssize(drawing.rows),
+                        std::ssize(split_drawing_cells(drawing.rows).front())};
+  return size_numbers.size() == 1 ? std::ranges::count(size, size_numbers[0]) == 2
+                                  : std::ranges::is_permutation(size, size_numbers);
+}
+
+// Returns the reading of `lines` that a proof selects, if there is exactly one. It omits the first
+// and the last line only if they can be text. `is_proven` gets a reading, and whether an omitted
+// line can be a row.
+template <typename Predicate>
+std::optional<GridReading> select_reading(LineSpan lines, const ReadOptions& options,
+                                          const Predicate& is_proven) {
+  const OuterLine first = analyze_outer_line(lines.front(), lines);
+  const OuterLine last = analyze_outer_line(lines.back(), lines);
+  std::vector<GridReading> readings;
+  for (const auto& [top, bottom] : {std::pair(0U, 0U), {1U, 0U}, {0U, 1U}, {1U, 1U}}) {
+    const bool has_larger_reading =
+        !readings.empty() && readings[0].lines.size() > lines.size() - top - bottom;
+    if ((top > 0 && !first.can_be_text) || (bottom > 0 && !last.can_be_text) ||
+        top + bottom >= lines.size() || has_larger_reading) {
+      continue;
+    }
+    GridReading reading{.lines = lines.subspan(top, lines.size() - top - bottom)};
+    reading.drawing = parse_drawing(reading.lines);
+    reading.proof = find_row_count_proof(reading.drawing, options);
+    if (is_proven(reading, (top > 0 && first.can_be_row) || (bottom > 0 && last.can_be_row)))
+      readings.push_back(std::move(reading));
+  }
+  if (readings.size() != 1) return std::nullopt;
+  return std::move(readings[0]);
+}
+
+LineSpan remove_text_lines(LineSpan lines) {
+  while (lines.size() > 1 && analyze_outer_line(lines.front(), lines).is_text)
+    lines = lines.subspan(1);
+  while (lines.size() > 1 && analyze_outer_line(lines.back(), lines).is_text)
+    lines = lines.first(lines.size() - 1);
+  return lines;
+}
+
+// Returns the drawing below a size on one or two lines and an optional line with a count, if it has
+// that size. A word can precede the size.
+std::optional<GridReading> select_sized_reading(LineSpan lines, const ReadOptions& options) {
+  if (lines.size() > 1 && is_size_line(lines[1].text) &&
+      analyze_outer_line(lines[0], lines).has_word)
+    lines = lines.subspan(1);
+  std::vector<std::int64_t> numbers;
+  const bool is_size_on_one_line = parse_size_numbers(lines[0].text).size() == 2;
+  while (lines.size() > 2 && numbers.size() < 3 && is_size_line(lines[0].text) &&
+         (numbers.empty() ||
+          (parse_size_numbers(lines[0].text).size() == 1 && !is_size_line(lines.back().text)))) {
+    std::ranges::copy(parse_size_numbers(lines[0].text), std::back_inserter(numbers));
+    lines = lines.subspan(1);
+  }
+  if (numbers.empty()) return std::nullopt;
+  return select_reading(remove_text_lines(lines), options, [&](const GridReading& reading, bool) {
+    return (!is_size_on_one_line && has_stated_size(reading.drawing, {numbers.data(), 1})) ||
+           (numbers.size() > 1 && has_stated_size(reading.drawing, {numbers.data(), 2}));
+  });
+}
+
+Diagnostic make_ambiguity(const TextLine& line, std::string_view role, bool can_be_row) {
+  Diagnostic diagnostic{
+      .message =
+          fmt::format("{} can be the {} or a {}", quote_text(trim_whitespace(line.text)), role,
+                      can_be_row ? "row of the grid; delete it, or pass --format grid if "
+                                   "it is a row"
+                                 : "mistyped row; delete it, or correct it if it is a row")};
+  if (can_be_row) {
+    diagnostic.option = "format";
+    diagnostic.candidates = {"grid"};
+  }
+  return add_text_position(PuzzleError(std::move(diagnostic)), {.line = line.number})
+      .get_diagnostic();
+}
+
+// Returns the error for the first or last of `reading.lines` if nothing shows that it is a row.
+std::optional<Diagnostic> find_ambiguous_line(const GridReading& reading, bool has_title,
+                                              const ReadOptions& options) {
+  // As a row, a word makes a lot invalid, and that error names the piece.
+  const bool is_confirmed =
+      options.format != PuzzleFormat::kAuto || is_lot_stated(reading.drawing, options);
+  for (const bool is_first : {true, false}) {
+    const TextLine& line = is_first ? reading.lines.front() : reading.lines.back();
+    const char* const role = is_first ? "title" : "caption";
+    const OuterLine outer = analyze_outer_line(line, reading.lines);
+    if (!outer.can_be_row && outer.has_word && reading.lines.size() > 1)
+      return make_ambiguity(line, role, /*can_be_row=*/false);
+    // A title shows where the rows begin, but a caption can still follow them.
+    const bool is_row = !outer.has_only_labels || outer.continues_neighbor ||
+                        (has_title && (is_first || !outer.has_word));
+    if (outer.can_be_row && !is_confirmed && (!is_row || outer.has_foreign_word))
+      return make_ambiguity(line, role, /*can_be_row=*/true);
+  }
+  return std::nullopt;
+}
+
+// Sets `ambiguity` if `lines`, which have no certain text, have a second reading.
+GridReading choose_reading(LineSpan lines, bool has_title, const ReadOptions& options,
+                           std::optional<Diagnostic>& ambiguity) {
+  if (std::optional<GridReading> sized = select_sized_reading(lines, options)) {
+    const bool can_be_row = is_size_line(lines[0].text) && !sized->drawing.exit &&
+                            analyze_outer_line(lines[0], lines).can_be_row;
+    if (can_be_row && options.format == PuzzleFormat::kAuto)
+      ambiguity = make_ambiguity(lines[0], "size", can_be_row);
+    if (!can_be_row) return std::move(*sized);
+  }
+  const auto is_proven = [&](const GridReading& reading, bool omits_possible_row) {
+    if (reading.lines.size() == lines.size()) return reading.proof != RowCountProof::kNone;
+    return reading.proof >= (omits_possible_row ? RowCountProof::kExact : RowCountProof::kShape);
+  };
+  if (std::optional<GridReading> proven = select_reading(lines, options, is_proven))
+    return std::move(*proven);
+  GridReading literal{.lines = lines, .drawing = parse_drawing(lines)};
+  if (!ambiguity) ambiguity = find_ambiguous_line(literal, has_title, options);
+  return literal;
+}
+
+}  // namespace
+
+BoundedGrid find_grid_bounds(LineSpan lines, const ReadOptions& options) {
+  BoundedGrid grid{.drawing_lines = lines};
+  if (lines.size() > kMaxLineCount) {
+    grid.drawing.rows.assign(lines.begin(), lines.end());
+    return grid;
+  }
+  const LineSpan body = remove_text_lines(lines);
+  GridReading reading =
+      choose_reading(body, /*has_title=*/body.begin() != lines.begin(), options, grid.ambiguity);
+  grid.drawing = std::move(reading.drawing);
+  grid.drawing_lines = reading.lines;
+  for (const TextLine& line : lines) {
+    const bool is_above = &line < &reading.lines.front();
+    const RowCells words = split_fields(line.text, " \t#/:,;\"=*~_`");
+    if ((!is_above && &line <= &reading.lines.back()) || is_size_line(line.text) || words.empty())
+      continue;
+    grid.text_lines.push_back(line);
+    if (is_above && grid.title.empty())
+      grid.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
+  }
+  return grid;
+}
+
+}  // namespace neroli

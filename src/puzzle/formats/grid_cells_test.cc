@@ -1,0 +1,53 @@
+#include <fmt/format.h>
+
+#include "puzzle/formats/test_helpers.h"
+
+namespace neroli {
+namespace {
+
+using testing::ElementsAre;
+
+std::string replace_all(std::string_view text, std::string_view symbol, const char* replacement) {
+  return fmt::to_string(fmt::join(split_fields(text, symbol), replacement));
+}
+
+TEST(GridCellsTest, ReadsCompleteTilesWithAnySeparatorAndEmptySymbol) {
+  for (const std::string pattern : {"4 1 3\n7 2 5\n8 ? 6", "1 2 3 4\n5 6 7 8\n9 10 ? 11"}) {
+    const Puzzle expected = parse_puzzle(replace_all(pattern, "?", "."));
+    for (const char* separator : {" ", "-", " - ", ",", ", ", ";", "|", ":", "\t"}) {
+      for (const char* symbol : {"_", "0", ".", "x"}) {
+        const std::string rows = replace_all(replace_all(pattern, " ", separator), "?", symbol);
+        for (const std::string& text :
+             {rows, "Card 7\n" + rows + "\nSeven moves.", replace_all(rows, "\n", "/")})
+          EXPECT_EQ(parse_puzzle(text), expected) << text;
+      }
+    }
+  }
+  const Puzzle expected = parse_puzzle("413\n725\n8.6");
+  for (const char* text :
+       {"4 1 3\n7 2 5\n8 -1 6", "413\n725\n8*6", "3\n4-1-3\n7-2-5\n8-_-6", "4.1.3\n7.2.5\n8.0.6",
+        "board\n4-1-3/7-2-5/8-_-6", "|4|1|3|\n|7|2|5|\n|8|0|6|"}) {
+    EXPECT_EQ(parse_puzzle(text), expected) << text;
+  }
+}
+
+TEST(GridCellsTest, RequiresTheFormatIfHyphensCanBeCellsOrSeparators) {
+  for (const char* text : {"A-B-C\nD-E-F\nG-_-H", "4-1-3\n7-2-5\n8---6", "4-1-3\n7-2-5\n9-_-6"}) {
+    EXPECT_THAT(parse_diagnostic(text).candidates, ElementsAre("grid")) << text;
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).column_count, 5) << text;
+  }
+  EXPECT_EQ(parse_puzzle("A-B\nC-D"), parse_puzzle("A.B\nC.D"));
+}
+
+TEST(GridCellsTest, ReadsAGridThatASpreadsheetSavedAsCsv) {
+  const Puzzle expected = make_lot("..B\nAAB\n...", "A");
+  for (const char* text : {".,.,B\nA,A,B\n.,.,.", ".\t.\tB\nA\tA\tB\n.\t.\t.",
+                           "Card 7;;\r\n.;.;B\r\nA;A;B\r\n.;.;.\r\n", ".,.,B,\nA,A,B,>\n.,.,.,",
+                           "3,3,\n.,.,\"B\"\nA,A,B\n.,.,.\n,,\n"}) {
+    EXPECT_EQ(parse_puzzle(text, {}, "lot.csv"), expected) << text;
+  }
+  EXPECT_NE(parse_error("A,A,,B\nC,,.,B", {}, "lot.csv"), "") << "a blank field can be a cell";
+}
+
+}  // namespace
+}  // namespace neroli
