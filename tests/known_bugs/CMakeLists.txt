@@ -41,3 +41,5 @@ add_known_bug(hints_memory timing "peak_bytes=" hints_memory.py)
 add_known_bug(small_job_without_disk timing "small job has failed: .*cannot store"
               small_job_without_disk.py)
 add_known_bug(stop_during_hung_spill timing "has_exited=False" stop_during_hung_spill.py)
+add_known_bug(up_after_copied_config deterministic "complete job gets status=404"
+              up_after_copied_config.py)
