@@ -59,7 +59,7 @@ TEST(GridBoundsTest, RequiresTheFormatForAWordAmongSymbols) {
 TEST(GridBoundsTest, ReadsAnOuterLineThatContinuesItsNeighborOrHasASymbol) {
   for (const char* text : {"abbc\nabbc\nd..e", "d..e\nabfc\naghc", "AB12\nAB..\nC..D", "AooB\nCooD",
                            "#abc#\n#AA.#\n#AA.#", "# top #\nA A .\nA A .", "A B C\nD E .", "AB.",
-                           "ABCD\nABCD\nIooJ"}) {
+                           "ABCD\nABCD\nIooJ", "AAI.\n.H.E\nDDF."}) {
     EXPECT_EQ(parse_puzzle(text).row_count, count_lines(text)) << text;
   }
 }

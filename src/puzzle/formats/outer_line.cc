@@ -223,7 +223,9 @@ OuterLine analyze_outer_line(const TextLine& line, std::span<const TextLine> lin
                                          : is_capitalized));
   const bool has_word = !words.empty() || is_foreign;
   const bool can_be_text = has_word && (!is_like_row || is_name);
-  const bool is_sentence = continued_label_count == 0 && !words.empty() && text == words + ".";
+  // "AAI." begins with a piece of two cells, not with a word.
+  const bool is_sentence =
+      continued_label_count == 0 && !words.empty() && text == words + "." && text[0] != text[1];
   const bool has_only_labels =
       std::ranges::all_of(cells, is_piece_label) && (has_word || !has_row_notation(cells, rows));
   // A typo adds or omits one cell.
