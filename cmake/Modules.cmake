@@ -83,7 +83,12 @@ function(neroli_add_module name)
     if(name MATCHES "^(api|cli|client|http|net|node|storage|web)$")
       set(label gtest_real_time)
     endif()
+    set(properties LABELS ${label})
+    # With a sanitizer, some simulations take minutes, so they start first.
+    if(name STREQUAL cluster_simulation)
+      list(APPEND properties COST 20)
+    endif()
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600
-                         PROPERTIES LABELS ${label})
+                         PROPERTIES ${properties})
   endif()
 endfunction()

@@ -114,6 +114,62 @@ Planting a bug used to rebuild a copy of the tree, one bug after another. It now
 ahead of the libraries of `build/`. A failing seed counts only if it passes without the bug: in the first run, three bugs
 "failed" at a seed that a real fault of `max_positions` broke.
 
+### One scheduler, and idle priority for the rest
+
+CI took 34 to 42 minutes on 32 cores, and tests with real timeouts failed three of five submissions. No log of those
+runs was kept, so each part was measured by itself: on 8 cores for tests, once each, at a load average of 20 to 45.
+
+| part | CPU minutes | reserved core minutes |
+| --- | ---: | ---: |
+| Release build, GoogleTests | 60, 7 | |
+| Command line, HTTP, both browsers, Spin and 1,000 seeds | 22 | 63 |
+| Fault scenarios on up to 5 nodes, record scenarios and known bugs | 21 | 66 |
+| 50 large scenarios, from a sample: a minute on 4 cores each | about 160 | about 210 |
+| Builds for `asan`, `tsan` and `fuzz` | 37, 19, 13 | |
+| Tests of `asan` and `tsan` (the figures above, not measured again) | 27, 42 | |
+| `lint` | 44 | |
+| `bugs` | 14 | |
+
+The sum is under 16 minutes of 32 cores, so the time went into serial phases: 35 tests behind the port lock, 14 more for
+Firefox, the clone test alone, five large scenarios at a time, and `wipes` after everything else. The failures had the
+opposite cause: four pipelines each sized themselves for half of the machine.
+
+One CTest run now has all release tests, and its `PROCESSOR_AFFINITY` gives each its own cores. These tests use only a third
+to three quarters of what they reserve, so everything that has no real timeout runs on the same cores under `SCHED_IDLE`.
+
+| option | outcome |
+| --- | --- |
+| Separate cores for builds and lint | Not built: the reservations and the other work sum to about 600 of the 640 core minutes, before any tail. |
+| `nice` for the other work, as before | At 10 it keeps a tenth of a busy core, and the kernel does not treat that core as idle when a test's thread wakes. |
+| CTest's resource groups | Not built: they need a launcher and a generated file, and fail a test that asks for more cores than exist. |
+| Affinity in every run | CTest limits a reservation to `--parallel`, so a plain `ctest -R NAME` would put five nodes on one core. Only CI turns it on. |
+| Fuzzers at idle priority | Their 20 s are wall time, so they would execute fewer inputs. They wait for the release tests, as do the sanitized tests with real timeouts, which take 7 and 10 s. |
+| Shards for the Spin models | Not needed: the longest takes 45 s. The seeds take 18 s on 8 processes. |
+| Precompiled headers or a unity build for the release preset | Not built: the whole build is two minutes of 32 cores. |
+
+`wipe-periodically`, which had the machine to itself for up to 20 minutes, took 48 s on 8 cores beside builds. It reserves 10.
+
+One page test failed once under the new schedule: the summary of an analysis never appeared. Probably the preview moved
+the checkbox during the click, as in `page_phone` earlier; that was not reproduced. The test now waits for the preview.
+
+### The lint
+
+| file, seconds of CPU | parsing | with the analyzer | all checks, clang-tidy 19 | all checks, clang-tidy 22 |
+| --- | ---: | ---: | ---: | ---: |
+| `anti_entropy.cc` | 2.2 | 3.7 | 13.3 | 3.9 |
+| `replay_plan.cc` | 2.7 | 3.4 | 13.4 | 4.1 |
+| `store_operations.cc` | 2.7 | 4.0 | 16.4 | 4.0 |
+| `tcp_network_test.cc` | 4.1 | 13.7 | 34.6 | 13.3 |
+
+The fourth column includes the overhead of `--enable-check-profile`. The static analyzer was the first suspect, but most of
+the time went into matching about 100 checks against the system headers, with no check dominant. clang-tidy 22 does not
+traverse those headers: the tree takes 44 CPU minutes instead of 92. It keeps every check and adds over 20, of which three are off:
+they report fixed seeds, the SAX interface of nlohmann/json and Asio's flags. A plugin that restricts the traversal of
+version 19 was not built.
+
+A pass is cached under a hash of the text of every included file, which `clang-scan-deps` lists for the whole tree in 12 s of CPU.
+Hashing the preprocessor's output instead would run it once per file, and would miss comments and unused macros.
+
 ## A fresh root file system
 
 Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test
