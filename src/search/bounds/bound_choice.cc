@@ -1,0 +1,12 @@
+#include "search/bounds/bound_choice.h"
+
+#include "search/bounds/goal_piece_bound.h"
+
+namespace neroli {
+
+std::unique_ptr<BoundFamily> create_bound_family(const Puzzle& puzzle, const PositionSpace& space) {
+  const RuleTable rules(puzzle);
+  return create_goal_piece_family(puzzle, rules, space);
+}
+
+}  // namespace neroli
