@@ -197,7 +197,7 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
   }
   if (!can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return {};
   if (compute_min_memory_bytes(*plan) > member_capacity_bytes_ ||
-      (awaits_goal && would_tables_delay_solution(*plan, position_count)))
+      (awaits_goal && should_await_goal(*plan, histogram)))
     return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
              ? RepresentationChoice{RepresentationKind::kMatrices, plan->orientation}

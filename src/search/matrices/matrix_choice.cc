@@ -17,15 +17,14 @@ namespace {
 constexpr double kMinBreakEvenCount = 30e6;
 // The plan, its loads and each stepper have arrays by band.
 constexpr std::size_t kBytesPerBand = 128;
+// The conversion of two depths and their candidates, in expansions per position of the last depth.
+constexpr double kConversionCostFactor = 25;
 
 // Returns the expansions that remain in a search of single positions, minus the conversion's cost.
 double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
                                  double max_position_count) {
   // The logarithm of the factor that a count still grows by, over its last depth's share.
   constexpr double kGrowthExponent = 28;
-  // The conversion of two depths and their candidates, in expansions per position of the last
-  // depth.
-  constexpr double kConversionCostFactor = 25;
 
   const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
   const auto frontier_size = static_cast<double>(histogram.back());
@@ -180,12 +179,21 @@ std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan) {
                   kBytesPerBand * plan.blocks_by_band.size());
 }
 
-bool would_tables_delay_solution(const MatrixPlan& plan, std::uint64_t position_count) {
-  // About five seconds of one thread.
+bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> histogram) {
+  // The tables then take about five seconds of one thread.
   constexpr double kMinDelayCount = 1 << 28;
   constexpr double kMaxDelayFactor = 4;
-  return compute_break_even_count(plan) >
-         std::max(kMinDelayCount, kMaxDelayFactor * static_cast<double>(position_count));
+  // An expansion costs about five positions of a matrix, so waiting adds 1% to a search that
+  // reaches every legal position.
+  constexpr double kMaxWaitingShare = 1.0 / 500;
+
+  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
+  // The next choice is due at twice the count.
+  const double waiting_cost =
+      2 * (position_count + (kConversionCostFactor * static_cast<double>(histogram.back())));
+  return waiting_cost <= kMaxWaitingShare * plan.graph.count_words() &&
+         compute_break_even_count(plan) >
+             std::max(kMinDelayCount, kMaxDelayFactor * position_count);
 }
 
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

@@ -41,8 +41,9 @@ std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle
 // Returns the least `memory_bytes` whose limits admit `plan`.
 std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan);
 
-// Returns true if the tables take long, and several times longer than `position_count` positions.
-bool would_tables_delay_solution(const MatrixPlan& plan, std::uint64_t position_count);
+// Returns true if a search without a goal position should postpone its conversion: the tables would
+// take several times as long as the search so far, and waiting hardly delays the final result.
+bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> histogram);
 
 // Returns true if the rest of the search is likely to repay the plan's tables. The search is
 // assumed to end at `max_position_count` positions, at the latest.
