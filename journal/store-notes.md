@@ -54,5 +54,12 @@ for 0.4.1, and 189, 188 and 267 for the build with this change, which also had t
 ## Symbolic links
 
 `jobs.db-location` also led to the log beside a link's previous target. A linked store now runs a checkpoint after each
-transaction, so that log never holds the only copy of an acknowledged record. If the target of an earlier release's link is moved
-without its log after a crash, the records are gone before this release runs: that is an old disk.
+transaction, so that log never holds the only copy of an acknowledged record. A store of 0.4.1 can still have such a log. Calling that an old disk
+was wrong: with the links of all three nodes changed after a crash, 0.4.1 kept all nine jobs of a fixture, and this release
+listed none. So a node reads `jobs.db-location` until it has merged that target, and then removes the file. Releases
+before 0.4.1 recorded no target.
+
+## Format version 4
+
+Release 0.4.1 takes a claim record for damage, and would salvage the store. The new version makes it refuse the store
+instead. That also ends the stale notes of a downgrade.

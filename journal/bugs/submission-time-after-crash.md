@@ -28,7 +28,7 @@ None of these was built.
 | 3 | 7.6 to 10.7 ms | 12.7 to 15.0 ms | 460 to 506 | 429 to 451 | 3,090 to 4,228 | 3,257 to 3,736 |
 | 9 | 10.9 to 17.7 ms | 21.1 to 33.3 ms | 191 to 251 | 171 to 208 | 2,731 to 3,019 | 2,589 to 2,896 |
 
-Release 0.4.1 takes a claim record for damage. Started on such stores, three nodes of 0.4.1 salvaged them and kept the job.
+Release 0.4.1 takes a claim record for damage. Started on such stores, three nodes of 0.4.1 salvaged them and kept the job. The job store therefore has version 4, which it refuses.
 
 **Not covered.** As before, the promises of a superseded process count. The read and the write of a ballot do exclude it.
 

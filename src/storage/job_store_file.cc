@@ -46,7 +46,9 @@ constexpr std::array kMigrations = {R"sql(
 )sql",
                                     // Version 2 would take the puzzle_hash of a reusable result for
                                     // corrupt. It refuses a store only if the schema is unknown.
-                                    "CREATE TABLE format_version_3 (unused ANY) STRICT;"};
+                                    "CREATE TABLE format_version_3 (unused ANY) STRICT;",
+                                    // Version 3 would take a claim record for corrupt.
+                                    "CREATE TABLE format_version_4 (unused ANY) STRICT;"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);
 

@@ -52,7 +52,8 @@ std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& u
   StoreFiles named_files = open_store_files(path);
   find_intact_records(named_files, copy_record);
   for (const std::filesystem::path& previous_path : previous_paths) {
-    StoreFiles previous_files = open_store_files(path, previous_path);
+    StoreFiles previous_files =
+        open_store_files(has_file(previous_path) ? previous_path : path, previous_path);
     find_intact_records(previous_files, copy_record);
   }
   find_intact_records(unlinked_files, copy_record);

@@ -14,8 +14,7 @@ namespace neroli {
 // under an unused name. Throws DiskFullError if the records do not fit on the disk. Fails, with
 // the files unchanged, if another program writes them meanwhile.
 //
-// The log that a move of the database has left at each of `previous_paths` is salvaged too, and is
-// left unchanged.
+// The database and log at each of `previous_paths` are salvaged too, and are left unchanged.
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
                        const std::vector<std::filesystem::path>& previous_paths);
 

@@ -18,6 +18,7 @@
 #include "storage/job_table.h"
 #include "storage/sqlite_log.h"
 #include "storage/store_file_monitor.h"
+#include "storage/store_location.h"
 #include "storage/store_metadata.h"
 #include "storage/store_writers.h"
 
@@ -55,6 +56,43 @@ std::vector<std::filesystem::path> list_links_with_logs(const std::filesystem::p
            std::filesystem::equivalent(log_path, target_log_path, error);
   });
   return link_paths;
+}
+
+// The files that moves of a database have left behind, and the records in them.
+struct PreviousFiles {
+  std::vector<std::filesystem::path> paths;  // Of the database.
+  std::vector<std::pair<JobId, RecordVersion>> versions;
+  bool has_unreadable_target = false;  // The link's previous target is omitted.
+};
+
+// Precondition: the database at `database_path`, to which `configured_path` leads, is closed.
+PreviousFiles read_previous_files(const std::filesystem::path& configured_path,
+                                  const std::filesystem::path& database_path) {
+  PreviousFiles previous{.paths = list_links_with_logs(configured_path), .versions = {}};
+  const auto add_version = [&](const StoredRecord& record) {
+    previous.versions.emplace_back(record.id, record.version);
+  };
+  for (const std::filesystem::path& link_path : previous.paths) {
+    verify_no_store_writer(link_path, /*min_idle_time=*/{});
+    StoreFiles files = open_store_files(database_path, link_path);
+    find_logged_records(files, add_version);
+  }
+  const std::size_t version_count = previous.versions.size();
+  try {
+    if (const auto target_path = find_previous_target(configured_path, database_path)) {
+      StoreFiles files =
+          open_store_files(has_file(*target_path) ? *target_path : database_path, *target_path);
+      find_intact_records(files, add_version);
+      previous.paths.push_back(*target_path);
+    }
+  } catch (const StorageError& error) {
+    // The database may have been moved because that disk has failed.
+    spdlog::error("job store {} may lack the records of its previous target: {}",
+                  database_path.string(), error.what());
+    previous.versions.resize(version_count);
+    previous.has_unreadable_target = true;
+  }
+  return previous;
 }
 
 // The open database. Its constructor throws like open_job_store_file.
@@ -163,7 +201,7 @@ class SqliteRecordStore final : public RecordStore {
   void salvage_files() override {
     connection_.reset();
     const std::vector<std::filesystem::path> previous_paths =
-        list_links_with_logs(configured_path_);
+        read_previous_files(configured_path_, path_).paths;
     try {
       salvage_job_store(path_, unlinked_files_, previous_paths);
     } catch (const DiskFullError& error) {
@@ -206,24 +244,21 @@ class SqliteRecordStore final : public RecordStore {
   }
 
   // Opens the connection, and sets the logs beside symbolic links aside. Throws like
-  // open_job_store_file, and CorruptDataError if the store lacks a record of such a log.
+  // open_job_store_file, and CorruptDataError if the store lacks a record of its previous files.
   void open_database() {
-    const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
-    std::vector<std::pair<JobId, RecordVersion>> logged_versions;
-    for (const std::filesystem::path& link_path : link_paths) {
-      verify_no_store_writer(link_path, /*min_idle_time=*/{});
-      StoreFiles files = open_store_files(path_, link_path);
-      find_logged_records(files, [&](const StoredRecord& record) {
-        logged_versions.emplace_back(record.id, record.version);
-      });
-    }
+    const PreviousFiles previous = read_previous_files(configured_path_, path_);
+    // The salvage records the loss, so that this node starts no empty cluster.
+    if (previous.has_unreadable_target && !has_file(path_))
+      throw CorruptDataError("the database is missing");
     try {
       StoreConnection& connection = connection_.emplace(path_);
-      for (const auto& [id, version] : logged_versions) {
+      for (const auto& [id, version] : previous.versions) {
         if (connection.table.read_version(id) < version)
-          throw CorruptDataError("it lacks a record of the log at its previous path");
+          throw CorruptDataError("it lacks a record of the files at its previous path");
       }
-      for (const std::filesystem::path& link_path : link_paths) rename_corrupt_link_log(link_path);
+      for (const std::filesystem::path& link_path : list_links_with_logs(configured_path_))
+        rename_corrupt_link_log(link_path);
+      if (!previous.has_unreadable_target) remove_store_location(configured_path_);
       if (!read_store_metadata(path_)) write_store_metadata(path_, connection.metadata);
     } catch (const std::runtime_error&) {
       connection_.reset();

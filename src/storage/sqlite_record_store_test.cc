@@ -221,6 +221,28 @@ class SqliteRecordStoreTest : public testing::Test {
     return target_path;
   }
 
+  // The same as release 0.4.1 did: the 50 records are only in the log, and `-location` names the
+  // target.
+  [[nodiscard]] std::filesystem::path crash_linked_store_of_version_3() const {
+    const std::filesystem::path target_path = path_.parent_path() / "volume/target.db";
+    open_sqlite_record_store(path_)->write_records({create_record(50)});
+    auto store = open_sqlite_record_store(path_);
+    store->write_records(create_records(0, 50));
+    crash_store(std::move(store));
+    std::filesystem::create_directory(target_path.parent_path());
+    for (const char* suffix : {"", "-wal"})
+      std::filesystem::rename(get_path(suffix), target_path.string() + suffix);
+    std::filesystem::remove(get_path("-meta"));
+    std::filesystem::create_symlink("volume/target.db", path_);
+    struct statx status{};
+    EXPECT_EQ(statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_BTIME, &status), 0);
+    std::ofstream(get_path("-location"))
+        << status.stx_ino << ' '
+        << (status.stx_btime.tv_sec * 1'000'000'000) + status.stx_btime.tv_nsec
+        << " \"volume/target.db\"\n";
+    return target_path;
+  }
+
   void restrict_permissions() const {
     wait_for_new_file_time();
     for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
@@ -704,11 +726,22 @@ TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
 TEST_F(SqliteRecordStoreTest, OpensAStoreOfFormatVersion2Whole) {
   open_sqlite_record_store(path_)->write_replica_state("boot records");
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
-  execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
+  execute_sql("DROP TABLE format_version_4; DROP TABLE format_version_3; PRAGMA user_version = 2");
   std::filesystem::remove(get_path("-meta"));
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(store->read_replica_state(), "boot records");
   EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
+}
+
+TEST_F(SqliteRecordStoreTest, MigratesAStoreOfFormatVersion3ToVersion4InTheDatabaseFile) {
+  open_sqlite_record_store(path_)->write_replica_state("boot records");
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  execute_sql("DROP TABLE format_version_4; PRAGMA user_version = 3");
+  const auto store = open_sqlite_record_store(path_);
+  EXPECT_EQ(read_file(path_)[63], 4);  // The low byte of user_version.
+  EXPECT_EQ(store->read_replica_state(), "boot records");
+  EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
+  EXPECT_FALSE(store->has_corrupt_files());
 }
 
 TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOpen) {
@@ -790,6 +823,15 @@ TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfALarg
   crash_store(std::move(store));
   restore_database();
   EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 70);
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadata) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  std::filesystem::remove(get_path("-meta"));
+  store->verify_files();
+  store->scrub_files();
+  EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
 }
 
 TEST_F(SqliteRecordStoreTest, ScrubRewritesDamagedMetadata) {
@@ -921,6 +963,53 @@ TEST_F(SqliteRecordStoreTest, TargetOfASymbolicLinkIsWholeWithoutItsLogAfterACra
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(list_rows(*store).size(), 51);
   EXPECT_FALSE(store->has_corrupt_files());
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesThePreviousTargetThatRelease041HasRecorded) {
+  for (const std::string_view method : {"keep", "move", "copy", "relink", "unlink"}) {
+    SCOPED_TRACE(testing::Message() << "method=" << method);
+    remove_all_files();
+    const std::filesystem::path target_path = crash_linked_store_of_version_3();
+    if (method != "keep") std::filesystem::remove(path_);
+    if (method == "copy") std::filesystem::copy_file(target_path, path_);
+    if (method == "move") std::filesystem::rename(target_path, path_);
+    if (method == "relink") {
+      std::filesystem::rename(target_path, get_path(".moved"));
+      std::filesystem::create_symlink(get_path(".moved"), path_);
+    }
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(list_rows(*store).size(), 51);
+    EXPECT_EQ(store->has_corrupt_files(), method != "keep");
+    EXPECT_FALSE(std::filesystem::exists(get_path("-location")));
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, IgnoresAnotherStoreAtThePreviousTarget) {
+  const std::filesystem::path target_path = crash_linked_store_of_version_3();
+  for (const char* suffix : {"", "-wal"})
+    std::filesystem::rename(target_path.string() + suffix, get_path(suffix));
+  open_sqlite_record_store(target_path)->write_records({create_record(99)});
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
+}
+
+TEST_F(SqliteRecordStoreTest, IgnoresAPreviousTargetThatIsInUse) {
+  const std::filesystem::path target_path = crash_linked_store_of_version_3();
+  std::filesystem::remove(path_);
+  const auto other_store = open_sqlite_record_store(target_path);
+  EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), IsEmpty());
+  other_store->verify_files();
+}
+
+TEST_F(SqliteRecordStoreTest, RecordsALostStoreUntilThePreviousTargetIsReadable) {
+  struct stat target_status{};
+  ASSERT_EQ(stat(crash_linked_store_of_version_3().c_str(), &target_status), 0);
+  std::filesystem::remove(path_);
+  before_file_read = [&](const struct stat& status, off_t /*offset*/) {
+    return status.st_ino == target_status.st_ino;
+  };
+  EXPECT_TRUE(open_sqlite_record_store(path_)->has_corrupt_files());
+  before_file_read = nullptr;
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
 }
 
 TEST_F(SqliteRecordStoreTest, LinkedStoreKeepsItsReplicaStateIfItsDirectoryIsRenamed) {

@@ -23,7 +23,7 @@ struct EncodedMetadata {
     return compute_crc32c(get_bytes().substr(0, sizeof(*this) - sizeof(checksum)));
   }
 
-  std::array<std::uint8_t, 16> unused;  // Zeros, except in a file of release 0.4.1.
+  std::array<std::uint8_t, 16> unused;  // Zeros; release 0.4.1 wrote the file identity.
   JobId id;
   std::uint8_t state;
   boost::endian::big_uint32_t generation;

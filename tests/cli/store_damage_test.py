@@ -138,7 +138,10 @@ class StoreDamageTest(CommandTest):
     def test_copy_from_before_the_upgrade_does_not_count_toward_a_majority(self):
         def convert_to_version_2(directory):
             with contextlib.closing(sqlite3.connect(directory / "jobs.db")) as database:
-                database.executescript("DROP TABLE format_version_3; PRAGMA user_version = 2")
+                database.executescript(
+                    "DROP TABLE format_version_4; DROP TABLE format_version_3;"
+                    "PRAGMA user_version = 2"
+                )
             (directory / "jobs.db-meta").unlink()
 
         self.assert_restored_copy_is_unmarked(convert_to_version_2)

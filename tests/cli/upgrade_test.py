@@ -80,5 +80,20 @@ class UpgradeFrom040Test(UpgradeTest):
     RELEASE = "0.4.0"
 
 
+class UpgradeFrom041Test(UpgradeTest):
+    """Node 2's jobs.db is a symbolic link to volume/jobs.db."""
+
+    RELEASE = "0.4.1"
+
+    def test_finds_the_log_of_a_link_target_that_was_moved_after_the_crash(self):
+        for node_id in (0, 1):
+            for path in (self.old_directory / f"node-{node_id}").glob("jobs.db*"):
+                path.unlink()
+        link_path = self.old_directory / "node-2" / "jobs.db"
+        link_path.resolve().replace(link_path)
+        self.start_upgraded_cluster(node_ids=[0, 1, 2])
+        self.assert_all_jobs_present()
+
+
 if __name__ == "__main__":
     run_tests()
