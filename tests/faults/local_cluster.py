@@ -1,6 +1,9 @@
 """Real node processes on this machine, and the primitive faults. Each fault is recorded."""
 
 import contextlib
+import ctypes
+import functools
+import platform
 import random
 import re
 import resource
@@ -23,6 +26,8 @@ FILE_REMOVAL_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 15
 # Tells a slow stop, which is a known issue of two scenarios, from one that never ends.
 HUNG_STOP_SECONDS = 90
+SYS_KEYCTL = {"x86_64": 250, "aarch64": 219}[platform.machine()]
+KEYCTL_UNLINK, KEYCTL_SEARCH, KEY_SPEC_USER_KEYRING = 9, 10, -4
 
 
 def wait_until(predicate: Callable[[], object], timeout: float, interval: float = 0.1) -> bool:
@@ -180,6 +185,18 @@ class LocalCluster:
         for node_id in node_ids:
             self._network.replace_namespace(node_id)
         self.kill_nodes(node_ids)
+
+    def reboot_hosts(self, node_ids: list[int]) -> None:
+        """Powers the nodes off, and removes their notes from the keyring of this user namespace."""
+        self.power_off_nodes(node_ids)
+        self._record_fault("erase note", node_ids)
+        keyctl = functools.partial(ctypes.CDLL(None).syscall, SYS_KEYCTL)
+        for node_id in node_ids:
+            cluster_id = (self.get_data_directory(node_id) / "identity").read_text().split()[1]
+            description = f"neroli:{cluster_id}:{node_id}".encode()
+            key_id = keyctl(KEYCTL_SEARCH, KEY_SPEC_USER_KEYRING, b"user", description, 0)
+            if keyctl(KEYCTL_UNLINK, key_id, KEY_SPEC_USER_KEYRING) != 0:
+                raise OSError(f"cannot remove the key with {description=}")
 
     def replace_paused_node(self, node_id: int) -> Callable:
         """Pauses the node, and starts a second process with its ID and address and an empty disk.

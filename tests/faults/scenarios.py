@@ -276,6 +276,20 @@ def kill_all_nodes(large: LargeJob) -> None:
     large.require_recovery()
 
 
+def reboot_all_hosts(large: LargeJob) -> None:
+    """Without their notes, the other nodes must stay unready until the driver has returned."""
+    cluster = large.cluster
+    large.wait_for_progress("depth", large.widest_depth)
+    late_id = large.get_role_id("driver")
+    cluster.reboot_hosts(cluster.node_ids)
+    early_ids = [node_id for node_id in cluster.node_ids if node_id != late_id]
+    cluster.start_nodes(early_ids)
+    if wait_until(lambda: any(map(cluster.client.is_healthy, early_ids)), timeout=8):
+        cluster.report_violation(Promise.HEALTH, f"a node is healthy without node {late_id}")
+    cluster.start_nodes([late_id])
+    large.require_recovery()
+
+
 def kill_all_nodes_with_damage(large: LargeJob) -> None:
     """Kills all nodes twice. Like a power loss, each kill damages the unsynced files."""
     cluster = large.cluster
@@ -545,6 +559,7 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "minority-after-commit": lose_nodes_after_commit,
     "kill-all": kill_all_nodes,
     "kill-all-damaged": kill_all_nodes_with_damage,
+    "reboot-all": reboot_all_hosts,
     "partition": isolate_minority,
     "cut-link": functools.partial(cut_links_until_end, kind="link"),
     "cut-one-way": functools.partial(cut_links_until_end, kind="one-way"),
