@@ -198,7 +198,13 @@ class SolutionTest(CommandTest):
         [job] = self.run_json("status", job_id, expected_status=1)
         self.assertEqual(job["state"], "cancelled")
         self.assertNotIn("proven_solution", job)
-        self.assertEqual(len(json.loads(self.run_neroli("export").stdout)["records"]), 2)
+        exported_text = self.run_neroli("export").stdout
+        self.assertEqual(len(json.loads(exported_text)["records"]), 2)
+
+        # A job that is imported as cancelled shows the solution of its backup.
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("restored", 3))
+        self.run_neroli("import", self.write_file("exported", exported_text))
+        self.assertEqual(self.get_job(job_id)["proven_solution"]["optimal_moves"], len(moves))
 
     def test_stored_result_is_reused_only_with_every_requested_field(self):
         config = self.start_cluster("cluster", 1)

@@ -436,6 +436,22 @@ TEST(RecoveryTest, LongTaskDoesNotCountAsAStall) {
   EXPECT_EQ(RunningJob(scenario).verify_result(0).recoveries, 0);
 }
 
+// No log shows the lost searches, so the statistics are those of the last one.
+TEST(RecoveryTest, StaysExactIfEachTotalPowerLossDestroysAllPositionFiles) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  for (int loss_count = 0; loss_count < 3; ++loss_count) {
+    for (NodeId node_id = 0; node_id < 3; ++node_id) {
+      job.simulator.power_off_node(node_id);
+      job.simulator.get_disk(node_id).restore_snapshot({});
+    }
+    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
+    job.simulator.run_for(8s);
+  }
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.positions_expanded, get_large_job_puzzle().result.reachable_positions);
+  EXPECT_LE(statistics.recoveries, 3);
+}
+
 TEST(RecoveryTest, CountsARecoveryForEachTotalPowerLoss) {
   RunningJob job(create_long_job_scenario(3, 1));
   for (int loss_count = 0; loss_count < 3; ++loss_count) {
