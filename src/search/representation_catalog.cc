@@ -151,7 +151,7 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
   }
   if (requested_kind != RepresentationKind::kMatrices) return {};
   // Another job with this puzzle may pin the plan, which would then count twice.
-  if (const auto plan = get_kept_plan()) return {requested_kind, plan->orientation};
+  if (const auto plan = get_kept_plan()) return {requested_kind, plan->parameters};
   const auto memory = std::make_shared<PlanMemory>(*this);
   return keep_matrix_plan(
       choose_matrix_plan(puzzle_, memory->create_limits(stop_token, has_share_ ? 2 : 1)), memory);
@@ -200,7 +200,7 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
       (awaits_goal && should_await_goal(*plan, histogram)))
     return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
-             ? RepresentationChoice{RepresentationKind::kMatrices, plan->orientation}
+             ? RepresentationChoice{RepresentationKind::kMatrices, plan->parameters}
              : RepresentationChoice();
 }
 
@@ -215,13 +215,18 @@ RepresentationChoice RepresentationCatalog::choose_small_matrices() {
   }
 }
 
+RepresentationChoice RepresentationCatalog::shrink_bands(RepresentationChoice choice) {
+  if (choice.kind != RepresentationKind::kMatrices) return choice;
+  return {choice.kind, get_kept_plan()->compute_small_band_parameters()};
+}
+
 RepresentationChoice RepresentationCatalog::keep_matrix_plan(
     const std::shared_ptr<const MatrixPlan>& plan, const std::shared_ptr<PlanMemory>& memory) {
   memory->set_node_count(plan->graph.count_nodes());
   const std::scoped_lock lock(plan_mutex_);
   matrix_plan_ = plan;
   plan_memory_ = memory;
-  return {RepresentationKind::kMatrices, plan->orientation};
+  return {RepresentationKind::kMatrices, plan->parameters};
 }
 
 std::shared_ptr<const MatrixPlan> RepresentationCatalog::get_kept_plan() {
@@ -230,12 +235,12 @@ std::shared_ptr<const MatrixPlan> RepresentationCatalog::get_kept_plan() {
 }
 
 std::shared_ptr<const Representation> RepresentationCatalog::create_matrices(
-    Orientation orientation, const std::stop_token& stop_token) {
+    std::uint32_t parameters, const std::stop_token& stop_token) {
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
-  if (!plan || plan->orientation != orientation) {
+  if (!plan || plan->parameters != parameters) {
     const auto memory = std::make_shared<PlanMemory>(*this);
     plan = std::make_shared<MatrixPlan>(
-        puzzle_, orientation, memory->create_limits(stop_token, /*budget_count=*/INFINITY));
+        puzzle_, parameters, memory->create_limits(stop_token, /*budget_count=*/INFINITY));
     keep_matrix_plan(plan, memory);
   }
   return create_matrix_representation(std::move(plan), space_, accountant_);

@@ -84,6 +84,9 @@ class RepresentationCatalog {
   // Returns matrices if their plan is tiny, whether or not they are faster.
   RepresentationChoice choose_small_matrices();
 
+  // Returns `choice` with several bands per block. Precondition: it is the last that was returned.
+  RepresentationChoice shrink_bands(RepresentationChoice choice);
+
   // The result lives as long as any pin. Throws RepresentationError.
   const Representation& get_representation(RepresentationChoice choice,
                                            const std::stop_token& stop_token);
@@ -115,7 +118,7 @@ class RepresentationCatalog {
   RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan,
                                         const std::shared_ptr<PlanMemory>& memory);
   std::shared_ptr<const MatrixPlan> get_kept_plan();
-  std::shared_ptr<const Representation> create_matrices(std::uint32_t orientation,
+  std::shared_ptr<const Representation> create_matrices(std::uint32_t parameters,
                                                         const std::stop_token& stop_token);
   void evict_representations();
 

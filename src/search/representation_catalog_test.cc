@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <deque>
-#include <ranges>
 #include <vector>
 
 #include "base/errors.h"
@@ -74,13 +73,12 @@ TEST_F(RepresentationCatalogTest, RefusesMatricesWhoseBandsExceedTheMemory) {
   EXPECT_THAT([&] { build_matrices(catalog); }, throws_limit(RepresentationLimit::kMemory));
 }
 
-TEST_F(RepresentationCatalogTest, RefusesABlockWhoseTablesExceedTheMemory) {
+TEST_F(RepresentationCatalogTest, RefusesABandWhoseTablesExceedTheMemory) {
   const auto plan =
       choose_matrix_plan(read_workload("sliding-step-2g"), get_matrix_plan_limits(1 << 30));
   const auto build_all_tables = [&](std::size_t max_bytes) {
     BlockBuilder builder(*plan, max_bytes);
-    for (const MatrixBlock& block : plan->blocks | std::views::take(200))
-      builder.build_tables(block);
+    for (BandIndex band = 0; band < 200; ++band) builder.build_tables(band);
   };
   build_all_tables(16 << 20);
   EXPECT_THAT([&] { build_all_tables(1 << 10); }, throws_limit(RepresentationLimit::kMemory));

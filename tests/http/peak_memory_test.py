@@ -97,9 +97,9 @@ class PeakMemoryTest(ClusterTestCase):
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), mebibytes)
         return job
 
-    def test_matrix_block_that_exceeds_the_node(self):
+    def test_matrix_band_that_exceeds_the_node(self):
         job = self.solve_with_matrices(["BB#....", "D......", "CC.....", "CA#....", "EE#...."], 64)
-        self.assertIn("cannot hold the tables of one block", job["error"])
+        self.assertIn("cannot hold the tables of one band", job["error"])
 
     def test_matrix_band_with_megabytes_of_successors(self):
         job = self.solve_with_matrices(["B.#....", "D......", "CC.....", "CA#....", "..#...."], 96)

@@ -3,7 +3,11 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include "base/errors.h"
+#include "puzzle/formats/native_format.h"
+#include "search/matrices/matrix_choice.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "testing/puzzle_generator/yard_puzzle.h"
 
 namespace neroli::simulation {
 
@@ -48,6 +52,41 @@ TEST(RepresentationCheckTest, MatricesEqualTheReferenceWithEachInstructionSet) {
   for (std::uint64_t seed = 0; seed < 140; ++seed) {
     const RepresentationCheck check = check_random_matrices(seed);
     EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
+bool has_small_plan(const Puzzle& puzzle) {
+  try {
+    return choose_matrix_plan(puzzle, {.node_count = 30'000, .move_count = 30'000}) != nullptr;
+  } catch (const RepresentationError&) {
+    return false;
+  }
+}
+
+TEST(RepresentationCheckTest, MatricesWithYardsEqualTheReference) {
+  for (std::uint64_t seed = 0; seed < 35; ++seed) {
+    const Puzzle puzzle = generate_yard_puzzle(seed, has_small_plan);
+    const RepresentationCheck check =
+        check_representation(puzzle, RepresentationKind::kMatrices, seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
+TEST(RepresentationCheckTest, MatricesOf128CellsEqualTheReference) {
+  const std::string rows = R"(
+      start = ['AAAABBBBCCCCDDDD', 'AAAABBBBCCCCDDDD', 'EEEEFFFFGGGGHHHH', 'EEEEFFFFGGGGHHHH',
+               'IIIIJJJJKKKKLLLL', 'IIIIJJJJKKKKLLLL', 'MMMMNNNNOOOO....', 'MMMMNNNNOOOO....']
+      goal = ['................', '................', '....AAAA........', '....AAAA........',
+              '................', '................', '................', '................'])";
+  std::uint64_t seed = 0;
+  for (const std::string metric : {"step", "slide", "piece"}) {
+    const Puzzle puzzle = parse_toml_puzzle("metric = '" + metric + "'" + rows).puzzle;
+    ASSERT_EQ(count_cells(ItemBoard(puzzle, 0).get_all_cells()), kMaxItemCellCount);
+    for (int repeat = 0; repeat < 2; ++repeat, ++seed) {
+      const RepresentationCheck check =
+          check_representation(puzzle, RepresentationKind::kMatrices, seed);
+      EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+    }
   }
 }
 

@@ -135,6 +135,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   options.work_duration.max = draw_log_uniform(random, 10us, 10ms);
   options.work_duration.outlier_max = draw_log_uniform(random, 10ms, 200ms);
   scenario.tuning = draw_tuning(random);
+  scenario.tuning.has_small_bands = seed % 7 < 4;
   scenario.client_count = random.draw_integer(1, 4);
   scenario.max_job_count = random.draw_integer(2, 8);
   scenario.workload_duration = draw_log_uniform(random, 2s, 30s);

@@ -90,6 +90,8 @@ struct SearchTuning {
   std::optional<std::uint64_t> trace_memory_bytes;
   // Replaces the choice of the next representation by a change to bit matrices at this depth.
   std::optional<std::uint64_t> conversion_depth;
+  // Divides even the blocks of small bit matrices into bands.
+  bool has_small_bands = false;
 };
 
 }  // namespace neroli

@@ -199,13 +199,20 @@ void report_choice(RepresentationChoice choice, RepresentationCatalog& catalog,
     summary.set_min_capacity_bytes(catalog.compute_min_capacity_bytes());
 }
 
+RepresentationChoice tune_choice(const RoundInput& input, RepresentationChoice choice) {
+  return input.context->node.tuning.has_small_bands
+             ? input.context->prepared->catalog.shrink_bands(choice)
+             : choice;
+}
+
 void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
   const RepresentationChoice choice =
       task.is_replay
           ? RepresentationChoice::decode_id(input.representation_id)
-          : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
-                                        task.machine_count, input.context->stopper.get_token());
+          : tune_choice(input, puzzle.catalog.choose_first(
+                                   task.kind, estimate_position_limit(input, {}),
+                                   task.machine_count, input.context->stopper.get_token()));
   report_choice(choice, puzzle.catalog, result.summary);
   write_runs(puzzle.get_representation(choice.encode_id())
                  .encode_keys(kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
@@ -222,7 +229,7 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
   const std::stop_token stop_token = input.context->stopper.get_token();
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
-          ? catalog.choose_small_matrices()
+          ? tune_choice(input, catalog.choose_small_matrices())
           : catalog.choose_next(
                 task.histogram, estimate_position_limit(input, task.histogram), task.machine_count,
                 input.step_options.finds_smallest_goal && !input.context->puzzle.goals.empty(),

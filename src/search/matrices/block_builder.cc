@@ -22,7 +22,7 @@ BlockBuilder::BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes,
       lines_{LineSet(plan.board, plan.graph, kPrefixSide),
              LineSet(plan.board, plan.graph, kSuffixSide)} {}
 
-void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& finish_move) {
+void BlockBuilder::visit_closed_moves(Side side, const auto& visit, const auto& finish_move) {
   const LineSet& lines = lines_[side];
   LineSet::Bitmap& sources = bitmaps_[0];
   LineSet::Bitmap& targets = bitmaps_[1];
@@ -30,7 +30,7 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
     const CellSet usable_cells = lines.get_empty_cells() | plan_.board.get_item(item).cells;
     for (const ItemMove& move : plan_.rules.moves[item]) {
       if (move.target < move.source || (move.swept_cells & ~usable_cells) != 0 ||
-          !lines.is_inner_move(move) ||
+          !lines.is_closed_move(move) ||
           !lines.select_lines(lines.get_pattern(move.source, move.swept_cells), sources)) {
         continue;
       }
@@ -38,24 +38,30 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
       target_lines_.clear();
       visit_bits(targets, [&](std::uint32_t line) { target_lines_.push_back(line); });
       const std::uint32_t* target = target_lines_.data();
-      const bool is_direct = move.swept_cells == (plan_.board.get_item(item).cells |
-                                                  plan_.board.get_item(move.target).cells);
-      visit_bits(sources, [&](std::uint32_t line) { visit(line, *target++, is_direct); });
+      visit_bits(sources, [&](std::uint32_t line) { visit(line, *target++, move.is_direct); });
       finish_move();
     }
   }
 }
 
-void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimit& limit) {
+void BlockBuilder::write_neighbors(Side side, TableLimit& limit) {
   const LineSet& lines = lines_[side];
   const auto add_edges = [&](std::uint32_t source, std::uint32_t target, bool is_direct) {
     const std::uint32_t source_rank = lines.get_rank(source);
     const std::uint32_t target_rank = lines.get_rank(target);
-    if ((source_rank ^ target_rank) >= band_size) return;
     edges_[lines.get_parity(source)][is_direct ? 1 : 0].push_back({source_rank, target_rank});
     edges_[lines.get_parity(target)][is_direct ? 1 : 0].push_back({target_rank, source_rank});
   };
-  visit_inner_moves(side, add_edges, [&] {
+  for (const auto& [map, is_direct] : crossings_.inner_maps[side]) {
+    for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
+      for (const RankRange& range : crossings_.get_ranges(map, parity)) {
+        for (std::uint32_t offset = 0; offset < range.size; ++offset)
+          edges_[parity][is_direct ? 1 : 0].push_back(
+              {range.source + offset, range.target + offset});
+      }
+    }
+  }
+  visit_closed_moves(side, add_edges, [&] {
     std::size_t byte_count = 0;
     for (const auto& [edges, direct_edges] : edges_)
       byte_count += std::span(edges).size_bytes() + std::span(direct_edges).size_bytes();
@@ -79,7 +85,7 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimi
                         first_offset);
     neighbors_.resize(edges.size());
     for (const auto& [source, target] : edges)
-      neighbors_[--offsets_[source] - first_offset] = target & (band_size - 1);
+      neighbors_[--offsets_[source] - first_offset] = target;
     tables_.neighbors[side][parity] = append_array(tables_, offsets_);
     limit.clear_values(edges);
     append_array(tables_, neighbors_);
@@ -87,66 +93,32 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimi
   }
 }
 
-void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
-  const LineSet& columns = lines_[kSuffixSide];
-  const auto store_map = [&](RankMap& map) {
-    CrossingList::LineMap stored;
-    for (const std::uint32_t parity : {0, 1}) {
-      stored.firsts[parity] = crossings_.ranges.size();
-      stored.sizes[parity] = map[parity].size();
-      std::ranges::copy(std::exchange(map[parity], {}), std::back_inserter(crossings_.ranges));
-    }
-    return stored;
-  };
-  std::array<RankMap, 2> maps;  // A move and its reverse.
-  for (const std::uint32_t parity : {0, 1})
-    append_range(maps[0][parity], {0, 0, tables_.line_counts[kPrefixSide][parity]});
-  const CrossingList::LineMap same_rows = store_map(maps[0]);
-  const auto add_columns = [&](std::uint32_t source, std::uint32_t target, bool /*is_direct*/) {
-    if ((columns.get_rank(source) ^ columns.get_rank(target)) < block.layout.get_band_size())
-      return;
-    append_range(maps[0][columns.get_parity(source)],
-                 {columns.get_rank(source), columns.get_rank(target), 1});
-    append_range(maps[1][columns.get_parity(target)],
-                 {columns.get_rank(target), columns.get_rank(source), 1});
-  };
-  visit_inner_moves(kSuffixSide, add_columns, [&] {
-    if (maps[0][0].empty() && maps[0][1].empty()) return;
-    for (RankMap& map : maps)
-      crossings_.crossings.push_back(
-          {&block, plan_.move_parity * get_parity_bit(kSuffixSide), {same_rows, store_map(map)}});
-  });
-}
-
-BlockTables BlockBuilder::build_tables(const MatrixBlock& block) {
+BlockTables BlockBuilder::build_tables(BandIndex index) {
+  const MatrixBand band = plan_.find_band(index);
   TableLimit limit(max_bytes_, charge_bytes_);
   // Offset 0 means that there is no table.
-  tables_ = {.words = std::move(tables_.words)};
+  tables_ = {.layout = band.get_layout(), .words = std::move(tables_.words)};
   tables_.words.assign(1, 0);
   constexpr std::size_t kBytesPerLine = 32;
-  const WordGraph::Node& node = plan_.graph.get_node(block.node);
-  const std::size_t line_bytes =
-      kBytesPerLine * (node.count_paths(kPrefixSide) + node.count_paths(kSuffixSide));
+  std::size_t line_bytes = 0;
+  for (const LineStrip& strip : band.strips)
+    line_bytes += kBytesPerLine * (strip.get_line_counts()[0] + strip.get_line_counts()[1]);
   limit.admit_part(line_bytes / 2);
   max_line_bytes_ = std::max(max_line_bytes_, line_bytes);
-  for (const Side side : kSides) {
-    lines_[side].load_node(block.node);
-    tables_.line_counts[side] = lines_[side].get_line_counts();
-  }
-  write_neighbors(kPrefixSide, kMaxBlockColumnCount, limit);
-  write_neighbors(kSuffixSide, block.layout.get_band_size(), limit);
+  for (const Side side : kSides) lines_[side].load_strip(band.node, band.strips[side]);
+  list_crossings(plan_, band, lines_, limit, crossings_);
+  for (const Side side : kSides) write_neighbors(side, limit);
   write_goal_masks(plan_.rules.goals, lines_, limit, tables_);
-  list_crossings(plan_, block.node, lines_, limit, crossings_);
-  if (block.layout.has_bands()) add_column_crossings(block);
   const std::vector<std::uint32_t> shuffle_words =
-      write_products(plan_, block, crossings_, get_vector_shape(), limit, tables_);
+      write_products(plan_, crossings_, get_vector_shape(), limit, tables_);
   limit.clear_values(crossings_.ranges);
+  limit.clear_values(crossings_.maps);
   limit.clear_values(crossings_.crossings);
-  if (limit.is_large_block())
+  if (limit.is_large_band())
     tables_.words.reserve(tables_.words.size() + shuffle_words.size() + kPanelWordCount);
   tables_.shuffles = append_array(tables_, shuffle_words);
   allocate_words(tables_, kPanelWordCount);
-  return limit.is_large_block() ? std::exchange(tables_, {}) : tables_;
+  return limit.is_large_band() ? std::exchange(tables_, {}) : tables_;
 }
 
 }  // namespace neroli

@@ -41,8 +41,9 @@ struct BitShuffle {
   std::uint32_t layer_count = 0;
 };
 
-// A move across the cut maps some rows and some columns, both in order, into one other matrix. Its
-// product picks the lines of one side, and shuffles their bits by the other side's map.
+// A move across the cut, or between bands, maps some rows and some columns, both in order, into one
+// other matrix. Its product picks the lines of one side, and shuffles their bits by the other
+// side's map.
 struct Product {
   MatrixIndex target_matrix = 0;  // Of the source matrix with even rows and columns.
   TableOffset shuffles = 0;       // From BlockTables::shuffles.
@@ -59,24 +60,23 @@ struct ProductSet {
   ByParity target_lines{};  // 16 bits for each line of each window.
 };
 
-// The moves of one block. Immutable.
+// The moves of one band. Immutable.
 struct BlockTables {
   template <typename Value>
   [[nodiscard]] const Value* get_array(TableOffset offset) const {
     return reinterpret_cast<const Value*>(words.data() + offset);
   }
 
-  std::array<ByParity, 2> line_counts{};  // By side.
+  MatrixLayout layout;
   // By side and parity: an offset per line and one more, in 16-bit units, to the lines that one
-  // move inside that side leads to. A column is relative to its band. Its moves into other bands
-  // are products instead.
+  // move inside that side leads to. Moves into other bands are products instead.
   std::array<ByParity, 2> neighbors{};
   // By side and parity, a byte per line: this many of its first neighbors are direct. A direct move
   // sweeps only the cells of its two ends.
   std::array<ByParity, 2> direct_counts{};
   std::uint32_t max_neighbor_count = 0;
-  TableOffset product_sets = 0;  // By band and side.
-  // By matrix index modulo 4, if the block has a goal position: for each row, the offset of
+  TableOffset product_sets = 0;  // By side.
+  // By matrix index modulo 4, if the band has a goal position: for each row, the offset of
   // the bitmap of its goal columns.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};
   TableOffset shuffles = 0;  // They come last, because a visit can skip most of them.

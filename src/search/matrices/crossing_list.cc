@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 #include <tuple>
 
 #include "search/matrices/table_writer.h"
@@ -15,11 +16,12 @@ using NodeIndex = WordGraph::NodeIndex;
 
 class CrossingFinder {
  public:
-  CrossingFinder(const MatrixPlan& plan, NodeIndex node, const std::array<LineSet, 2>& lines,
-                 CrossingList& list)
-      : plan_(plan), node_(node), lines_(lines), list_(list) {}
+  CrossingFinder(const MatrixPlan& plan, const MatrixBand& band,
+                 const std::array<LineSet, 2>& lines, CrossingList& list)
+      : plan_(plan), band_(band), lines_(lines), list_(list) {}
 
-  void add_move(const ItemMove& move) {
+  // The move's piece starts on `source_side`.
+  void add_move(const ItemMove& move, Side source_side) {
     std::array<MovePart, 2> parts;
     for (const Side side : kSides) {
       const LineSet& lines = lines_[side];
@@ -31,66 +33,112 @@ class CrossingFinder {
     const auto [entry, is_new] = handovers_by_joint_.try_emplace(joint);
     std::vector<Handover>& handovers = entry->second;
     if (is_new) list_handovers(plan_, joint, handovers);
-    std::array<std::size_t, 2> first_maps{};
+    std::array<std::size_t, 2> groups{};
     MatrixIndex parity_bits = 0;
     for (const Side side : kSides) {
-      first_maps[side] = map_part(side, parts[side], joint, handovers);
+      groups[side] = map_part(side, parts[side], joint, handovers);
       parity_bits += get_parity_change(plan_.board, parts[side]) * get_parity_bit(side);
     }
+    const bool is_inner_move = lines_[source_side].is_inner_move(move);
     for (const Handover& handover : handovers) {
-      const std::array maps{maps_[first_maps[kPrefixSide]++], maps_[first_maps[kSuffixSide]++]};
-      if (maps[kPrefixSide].sizes == ByParity{} || maps[kSuffixSide].sizes == ByParity{}) continue;
-      list_.crossings.push_back({&plan_.get_node_block(handover.taken.node),
-                                 parity_bits ^ (handover.taken.parity * (kMatricesPerBand - 1)),
-                                 maps});
+      const auto column_maps = list_maps(groups[kSuffixSide]++);
+      for (const std::uint32_t row_map : list_maps(groups[kPrefixSide]++)) {
+        for (const std::uint32_t column_map : column_maps) {
+          const std::array maps{row_map, column_map};
+          const BandIndex target = plan_.get_node_block(handover.taken.node)
+                                       .get_band_index(list_.maps[row_map].target_strip,
+                                                       list_.maps[column_map].target_strip);
+          if (is_inner_move && target == band_.index) {
+            list_.inner_maps[source_side].push_back({maps[source_side], move.is_direct});
+          } else {
+            list_.crossings.push_back(
+                {(target * kMatricesPerBand) +
+                     (parity_bits ^ (handover.taken.parity * (kMatricesPerBand - 1))),
+                 maps});
+          }
+        }
+      }
     }
   }
 
  private:
+  using RangeSpans = std::array<std::span<RankRange>, 2>;  // By the source's parity.
+
+  // A group has the maps of one part for one handover, one per target strip.
+  [[nodiscard]] std::ranges::iota_view<std::uint32_t, std::uint32_t> list_maps(
+      std::size_t group) const {
+    return {first_maps_[group], first_maps_[group + 1]};
+  }
+
   [[nodiscard]] NodeIndex find_joint(const MovePart& column_part) const {
-    ItemCounts counts = plan_.graph.get_node(node_).counts;
-    CellSet cells = plan_.graph.get_node(node_).cells;
+    WordGraph::Suffix suffix = plan_.graph.get_suffix(band_.node);
     // The empty cells have the lowest field.
     const auto toggle_pattern = [&](const ItemPattern& pattern) {
       const Item piece = pattern.piece == kNoItem ? Item{} : plan_.board.get_item(pattern.piece);
-      cells ^= pattern.empty_cells | piece.cells;
-      return piece.count_unit + std::popcount(pattern.empty_cells);
+      suffix.cells ^= pattern.empty_cells | piece.cells;
+      return piece.count_unit + count_cells(pattern.empty_cells);
     };
-    counts -= toggle_pattern(column_part.removed);
-    counts += toggle_pattern(column_part.added);
-    return plan_.graph.find_node(counts, cells);
+    suffix.counts -= toggle_pattern(column_part.removed);
+    suffix.counts += toggle_pattern(column_part.added);
+    return plan_.graph.find_node(suffix);
   }
 
-  // Returns the index in maps_ of the part's map for the first handover. Many moves share a part.
+  // Returns the part's group for the first handover. Many moves share a part.
   std::size_t map_part(Side side, const MovePart& part, NodeIndex joint,
                        std::span<const Handover> handovers) {
-    const auto [entry, is_new] = first_maps_[side].try_emplace(
+    const auto [entry, is_new] = first_groups_[side].try_emplace(
         {part.removed.empty_cells, part.added.empty_cells, part.removed.piece, part.added.piece},
-        maps_.size());
+        first_maps_.size() - 1);
     if (!is_new) return entry->second;
-    map_lines(plan_, side, selected_lines_[side], part, node_, joint, joint_map_);
-    maps_.resize(maps_.size() + handovers.size());
+    map_lines(plan_, lines_[side], selected_lines_[side], part, joint, joint_map_);
     const bool is_long_side = side == get_long_side(plan_, joint);
-    for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
-      const std::uint32_t joint_parity = parity ^ get_parity_change(plan_.board, part);
-      std::span<RankRange> ranges = joint_map_[parity];
-      CrossingList::LineMap* map = &maps_[entry->second];
-      for (const Handover& handover : handovers) {
-        map->firsts[parity] = list_.ranges.size();
-        if (is_long_side) {
-          const std::uint32_t target_parity = joint_parity ^ handover.taken.parity;
-          take_ranges(ranges, handover.taken.first_ranks[target_parity],
-                      plan_.graph.get_node(handover.taken.node).path_counts[side][target_parity]);
-        } else {
-          for (const RankRange& range : ranges)
-            list_.ranges.push_back(
-                {range.source, range.target + handover.given_ranks[joint_parity], range.size});
-        }
-        map->sizes[parity] = list_.ranges.size() - map->firsts[parity];
-        ++map;
+    const std::uint32_t parity_change = get_parity_change(plan_.board, part);
+    RangeSpans ranges{joint_map_[0], joint_map_[1]};
+    for (const Handover& handover : handovers) {
+      const std::uint32_t target_change = parity_change ^ handover.taken.parity;
+      ByParity offsets{};
+      for (const std::uint32_t parity : {0, 1}) {
+        offsets[parity] = is_long_side ? -handover.taken.first_ranks[parity ^ target_change]
+                                       : handover.given_ranks[parity ^ parity_change];
       }
+      // Each handover has some lines of the long side, and all lines of the short side.
+      if (!is_long_side) {
+        if (handovers.size() > 1) copied_map_ = joint_map_;
+        RankMap& map = handovers.size() > 1 ? copied_map_ : joint_map_;
+        ranges = {map[0], map[1]};
+      }
+      add_maps(handover.taken.node, side, target_change, offsets, ranges);
+      first_maps_.push_back(list_.maps.size());
     }
     return entry->second;
+  }
+
+  // Takes the front of `ranges` whose targets, plus `offsets`, are ranks of `node`.
+  void add_maps(NodeIndex node, Side side, std::uint32_t parity_change, const ByParity& offsets,
+                RangeSpans& ranges) {
+    constexpr std::uint32_t kNoStrip = ~0U;
+    const MatrixBlock& block = plan_.get_node_block(node);
+    const ByParity& line_counts = plan_.graph.get_node(node).path_counts[side];
+    for (;;) {
+      CrossingList::LineMap map{.target_strip = kNoStrip};
+      for (const std::uint32_t parity : {0, 1}) {
+        if (ranges[parity].empty()) continue;
+        const std::uint32_t rank = ranges[parity][0].target + offsets[parity];
+        if (rank >= line_counts[parity ^ parity_change]) continue;
+        map.target_strip =
+            std::min(map.target_strip, plan_.find_strip(block, side, parity ^ parity_change, rank));
+      }
+      if (map.target_strip == kNoStrip) return;
+      const LineStrip strip = plan_.get_strip(block, side, map.target_strip);
+      map.target_pitch = MatrixLayout::compute_pitch(strip.get_line_counts());
+      for (const std::uint32_t parity : {0, 1}) {
+        map.firsts[parity] = list_.ranges.size();
+        take_ranges(ranges[parity], strip.first_ranks[parity ^ parity_change] - offsets[parity],
+                    strip.get_line_counts()[parity ^ parity_change]);
+        map.sizes[parity] = list_.ranges.size() - map.firsts[parity];
+      }
+      list_.maps.push_back(map);
+    }
   }
 
   // Moves the front of `ranges`, up to the target first_rank + rank_count, to the list.
@@ -105,33 +153,36 @@ class CrossingFinder {
   }
 
   const MatrixPlan& plan_;
-  NodeIndex node_;
+  const MatrixBand& band_;
   const std::array<LineSet, 2>& lines_;
   CrossingList& list_;
   boost::unordered_flat_map<NodeIndex, std::vector<Handover>> handovers_by_joint_;
   std::array<
       boost::unordered_flat_map<std::tuple<CellSet, CellSet, ItemIndex, ItemIndex>, std::size_t>, 2>
-      first_maps_;
-  std::vector<CrossingList::LineMap> maps_;
+      first_groups_;
+  std::vector<std::uint32_t> first_maps_{0};  // By group, and one more.
   std::array<LineSet::Bitmap, 2> selected_lines_;
   RankMap joint_map_;
+  RankMap copied_map_;
 };
 
 }  // namespace
 
-void list_crossings(const MatrixPlan& plan, NodeIndex node, const std::array<LineSet, 2>& lines,
-                    TableLimit& limit, CrossingList& list) {
+void list_crossings(const MatrixPlan& plan, const MatrixBand& band,
+                    const std::array<LineSet, 2>& lines, TableLimit& limit, CrossingList& list) {
   list.ranges.clear();
+  list.maps.clear();
   list.crossings.clear();
-  CrossingFinder finder(plan, node, lines, list);
+  CrossingFinder finder(plan, band, lines, list);
   const CellSet empty_cells =
       lines[kPrefixSide].get_empty_cells() | lines[kSuffixSide].get_empty_cells();
-  for (const LineSet& source_lines : lines) {
-    for (const ItemIndex source : source_lines.get_items()) {
+  for (const Side side : kSides) {
+    list.inner_maps[side].clear();
+    for (const ItemIndex source : lines[side].get_items()) {
       const CellSet usable_cells = empty_cells | plan.board.get_item(source).cells;
       for (const ItemMove& move : plan.rules.moves[source]) {
-        if ((move.swept_cells & ~usable_cells) == 0 && !source_lines.is_inner_move(move))
-          finder.add_move(move);
+        if ((move.swept_cells & ~usable_cells) == 0 && !lines[side].is_closed_move(move))
+          finder.add_move(move, side);
       }
       limit.admit_bytes(2 * list.get_byte_count());  // A growing array is copied.
     }

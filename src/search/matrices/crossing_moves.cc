@@ -222,8 +222,7 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
 void move_across_cut(const MatrixVisit& visit, const CompletedMatrix& matrix,
                      MatrixScratch& scratch, SuccessorBuffer& successors) {
   for (const Side side : {kSuffixSide, kPrefixSide}) {
-    const ProductSet& set =
-        visit.tables->get_array<ProductSet>(visit.tables->product_sets)[(2 * visit.band) + side];
+    const ProductSet& set = visit.tables->get_array<ProductSet>(visit.tables->product_sets)[side];
     apply_products(visit, set, side, scratch, successors);
     std::uint32_t* const panels = scratch.panels.get_words();
     for (const std::size_t header : RecordWords(PanelRecord(matrix.records[side]).headers)) {

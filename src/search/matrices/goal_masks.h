@@ -10,7 +10,7 @@ namespace neroli {
 
 class TableLimit;
 
-// Sets tables.goal_masks for the block whose rows and columns are `lines`. A visit then costs the
+// Sets tables.goal_masks for the band whose rows and columns are `lines`. A visit then costs the
 // same for any number of goals. Precondition: tables.words is not empty.
 void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>& lines,
                       TableLimit& limit, BlockTables& tables);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
+#include <limits>
 #include <numeric>
 #include <optional>
 #include <set>
@@ -93,12 +95,11 @@ ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
     ++empty_count_;
   }
   std::ranges::stable_sort(items_, {},
-                           [](const Item& item) { return std::countr_zero(item.cells); });
+                           [](const Item& item) { return find_first_cell(item.cells); });
   assign_count_fields(puzzle);
   index_items(rules);
 }
 
-// The fields fit, because there are no more items in a word than cells.
 void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
   std::vector<std::tuple<std::size_t, int, std::size_t>> fields{{0, -empty_count_, class_count_}};
   for (std::size_t index = 0; index < class_count_; ++index) {
@@ -107,8 +108,12 @@ void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
   }
   std::ranges::sort(fields);
   ItemCounts unit = 1;
+  int bit_count = 0;
   for (const auto& [area, negative_count, class_index] : fields) {
     const auto count = static_cast<unsigned>(-negative_count);
+    bit_count += static_cast<int>(std::bit_width(count));
+    if (bit_count > std::numeric_limits<ItemCounts>::digits)
+      throw RepresentationError("bit matrices cannot hold so many classes of pieces");
     const ItemCounts next_unit = unit << std::bit_width(count);
     for (Item& item : items_) {
       if (item.class_index != class_index) continue;
@@ -124,7 +129,7 @@ void ItemBoard::index_items(const RuleTable& rules) {
   for (ItemIndex index = 0; index != items_.size(); ++index) {
     const Item& item = items_[index];
     items_by_anchor_[item.class_index][item.anchor] = index;
-    if (!is_piece(item)) empty_items_[std::countr_zero(item.cells)] = index;
+    if (!is_piece(item)) empty_items_[find_first_cell(item.cells)] = index;
   }
   for (Item& item : items_) {
     if (!is_piece(item)) continue;
@@ -141,12 +146,12 @@ Word ItemBoard::encode_word(const Position& position) const {
   for (std::size_t piece = 0; piece < position.size(); ++piece) {
     const ItemIndex index = find_item(piece_classes_[piece], position[piece]);
     const CellSet cells = items_[index].cells;
-    items_by_first_cell[std::countr_zero(cells)] = index;
+    items_by_first_cell[find_first_cell(cells)] = index;
     first_cells ^= cells & (cells - 1);
   }
-  Word word(std::popcount(first_cells));
+  Word word(count_cells(first_cells));
   for (ItemIndex& index : word) {
-    index = items_by_first_cell[std::countr_zero(first_cells)];
+    index = items_by_first_cell[find_first_cell(first_cells)];
     first_cells &= first_cells - 1;
   }
   return word;

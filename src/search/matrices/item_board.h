@@ -1,18 +1,14 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
 
 #include "puzzle/rule_table.h"
+#include "search/matrices/cell_set.h"
 
 namespace neroli {
-
-// Bit i is the i-th cell that any piece can cover, in the reading order of an orientation.
-using CellSet = std::uint64_t;
-inline constexpr int kMaxItemCellCount = 64;
 
 // Bit 0 mirrors the columns, bit 1 the rows, and bit 2 reads the board column by column.
 using Orientation = std::uint32_t;
@@ -56,7 +52,7 @@ class ItemBoard {
 
   // Returns the item that leaves the lowest of `cells` empty.
   [[nodiscard]] ItemIndex get_empty_item(CellSet cells) const {
-    return empty_items_[std::countr_zero(cells)];
+    return empty_items_[find_first_cell(cells)];
   }
   // Returns kNoItem if there is none. The class count as `class_index` selects an empty cell.
   [[nodiscard]] ItemIndex find_item(std::size_t class_index, CellIndex anchor) const {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "base/errors.h"
@@ -22,7 +22,50 @@ bool insert_minimal_set(std::vector<CellSet>& cell_sets, CellSet cells) {
   return true;
 }
 
-std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, ItemIndex source,
+// The cells that the pieces of all classes but one can cover. A gate makes it less than the board.
+struct Region {
+  std::size_t excluded_class = 0;
+  CellSet cells = 0;
+  int max_empty_count = 0;
+};
+
+// Returns the regions that lack some cell.
+std::vector<Region> list_regions(const Puzzle& puzzle, const ItemBoard& board) {
+  std::vector<Region> regions;
+  for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
+    CellSet cells = 0;
+    for (const Item& item : board.get_items()) {
+      if (board.is_piece(item) && item.class_index != index) cells |= item.cells;
+    }
+    const PieceClass& piece_class = puzzle.classes[index];
+    const auto class_area = static_cast<int>(piece_class.pieces.size() * piece_class.shape.size());
+    if (const int missing_count = count_cells(board.get_all_cells() ^ cells); missing_count > 0)
+      regions.push_back({index, cells, board.get_empty_count() + class_area - missing_count});
+  }
+  return regions;
+}
+
+// Returns false only if no position has the piece `source` alone on `swept_cells`.
+bool can_sweep_cells(const ItemBoard& board, std::span<const Region> regions, const Item& source,
+                     CellSet swept_cells) {
+  const CellSet empty_cells = swept_cells ^ source.cells;
+  return count_cells(empty_cells) <= board.get_empty_count() &&
+         std::ranges::all_of(regions, [&](const Region& region) {
+           return count_cells(empty_cells & region.cells) <= region.max_empty_count;
+         });
+}
+
+// Returns the cells on which another piece can obstruct one of `class_index`.
+CellSet find_shared_cells(const Puzzle& puzzle, const ItemBoard& board,
+                          std::span<const Region> regions, std::size_t class_index) {
+  const auto region = std::ranges::find(regions, class_index, &Region::excluded_class);
+  return region != regions.end() && puzzle.classes[class_index].pieces.size() == 1
+             ? region->cells
+             : board.get_all_cells();
+}
+
+std::vector<ItemMove> list_item_moves(const Puzzle& puzzle, const ItemBoard& board,
+                                      std::span<const Region> regions, ItemIndex source,
                                       std::size_t max_path_count) {
   struct Path {
     ItemIndex end = 0;
@@ -30,6 +73,8 @@ std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, Ite
     DirectionSet next_directions = 0;
   };
   const CellSet source_cells = board.get_item(source).cells;
+  const CellSet shared_cells =
+      find_shared_cells(puzzle, board, regions, board.get_item(source).class_index);
   std::map<ItemIndex, std::vector<CellSet>> sweeps_by_target;
   std::vector<Path> paths{{source, source_cells, kAllDirections}};
   for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -43,12 +88,13 @@ std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, Ite
       if (((path.next_directions >> direction) & 1) == 0) continue;
       const ItemIndex target = board.get_item(path.end).steps[direction];
       if (target == kNoItem || target == source) continue;
-      const CellSet swept_cells = path.swept_cells | board.get_item(target).cells;
-      if (std::popcount(swept_cells ^ source_cells) > board.get_empty_count() ||
+      const CellSet swept_cells =
+          (path.swept_cells & shared_cells) | source_cells | board.get_item(target).cells;
+      if (!can_sweep_cells(board, regions, board.get_item(source), swept_cells) ||
           !insert_minimal_set(sweeps_by_target[target], swept_cells)) {
         continue;
       }
-      if (const DirectionSet next_directions = get_next_directions(metric, direction))
+      if (const DirectionSet next_directions = get_next_directions(puzzle.metric, direction))
         paths.push_back({target, swept_cells, next_directions});
     }
   }
@@ -59,9 +105,9 @@ std::vector<ItemMove> list_item_moves(const ItemBoard& board, Metric metric, Ite
   std::vector<ItemMove> moves;
   for (const auto& [target, sweeps] : sweeps_by_target) {
     for (const CellSet swept_cells : sweeps) {
-      moves.push_back({swept_cells,
-                       get_first_cells(source, swept_cells) | get_first_cells(target, swept_cells),
-                       source, target});
+      moves.push_back(
+          {swept_cells, get_first_cells(source, swept_cells) | get_first_cells(target, swept_cells),
+           source, target, swept_cells == (source_cells | board.get_item(target).cells)});
     }
   }
   return moves;
@@ -89,8 +135,9 @@ std::vector<Word> list_goal_words(const Puzzle& puzzle, const ItemBoard& board, 
 
 ItemRules::ItemRules(const Puzzle& puzzle, const ItemBoard& board, std::size_t max_move_count)
     : moves(board.get_items().size()) {
+  const std::vector<Region> regions = list_regions(puzzle, board);
   for (ItemIndex source = 0; source != moves.size(); ++source) {
-    moves[source] = list_item_moves(board, puzzle.metric, source,
+    moves[source] = list_item_moves(puzzle, board, regions, source,
                                     max_move_count - std::min(move_count, max_move_count));
     move_count += moves[source].size();
   }

@@ -9,10 +9,11 @@ namespace neroli {
 
 // Legal in a position that has the item `source`, and no other piece on `swept_cells`.
 struct ItemMove {
-  CellSet swept_cells = 0;  // Including those of both ends.
+  CellSet swept_cells = 0;  // Those of both ends, and between them those that others can cover.
   CellSet first_cells = 0;  // Of the items that the move removes or adds.
   ItemIndex source = 0;
   ItemIndex target = 0;
+  bool is_direct = false;  // It sweeps only the cells of its two ends.
 };
 
 // A puzzle's moves and goals, as conditions on the items of a word.

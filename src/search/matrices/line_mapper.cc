@@ -14,15 +14,17 @@ using Cursor = WordGraph::Cursor;
 
 // Walks the old and the new paths together, until they differ no more.
 struct LineMapper {
-  // Returns the first selected line from `line` on, or kMaxBlockColumnCount.
+  // Returns the first selected line from `line` on, or UINT32_MAX. Both are among the lines of the
+  // block.
   [[nodiscard]] std::uint32_t find_selected_line(std::uint32_t line) const {
+    line -= first_strip_line;
     std::uint64_t mask = ~std::uint64_t{0} << (line % 64);
     for (std::uint32_t index = line / 64; index < selected_lines.size(); ++index) {
       if (const std::uint64_t word = selected_lines[index] & mask)
-        return (64 * index) + std::countr_zero(word);
+        return first_strip_line + (64 * index) + std::countr_zero(word);
       mask = ~std::uint64_t{0};
     }
-    return kMaxBlockColumnCount;
+    return UINT32_MAX;
   }
 
   // Follows those of `added` that are nearer to the cut than `item`, and removes them.
@@ -38,12 +40,19 @@ struct LineMapper {
     return cursor.first_ranks[0] + cursor.first_ranks[1];
   }
 
-  // Maps all paths of the cursors' common node.
+  // Maps those paths of the cursors' common node that are in the strip.
   void add_ranges(const Cursor& source, const Cursor& target) {
     for (std::uint32_t parity = 0; parity <= plan.move_parity; ++parity) {
-      const RankRange range{source.first_ranks[parity], target.first_ranks[parity],
-                            plan.graph.get_node(source.node).path_counts[side][parity]};
-      append_range(map[source.parity ^ parity], range);
+      const std::uint32_t line_parity = source.parity ^ parity;
+      const std::uint32_t rank = source.first_ranks[parity];
+      const std::uint32_t first_rank = std::max(rank, strip.first_ranks[line_parity]);
+      const std::uint32_t end_rank =
+          std::min(rank + plan.graph.get_node(source.node).path_counts[side][parity],
+                   strip.end_ranks[line_parity]);
+      if (first_rank >= end_rank) continue;
+      append_range(map[line_parity],
+                   {first_rank - strip.first_ranks[line_parity],
+                    target.first_ranks[parity] + first_rank - rank, end_rank - first_rank});
     }
   }
 
@@ -80,9 +89,11 @@ struct LineMapper {
 
   const MatrixPlan& plan;
   Side side;
+  LineStrip strip;
+  std::uint32_t first_strip_line;
   std::span<const std::uint64_t> selected_lines;
   RankMap& map;
-  std::uint32_t next_line = find_selected_line(0);
+  std::uint32_t next_line = find_selected_line(first_strip_line);
 };
 
 void add_handovers(const MatrixPlan& plan, Side long_side, const Cursor& taken, ItemList& items,
@@ -110,9 +121,11 @@ std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part) {
   return get_parity(part.removed.piece) ^ get_parity(part.added.piece);
 }
 
-void map_lines(const MatrixPlan& plan, Side side, std::span<const std::uint64_t> selected_lines,
-               const MovePart& part, WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
-               RankMap& map) {
+void map_lines(const MatrixPlan& plan, const LineSet& lines,
+               std::span<const std::uint64_t> selected_lines, const MovePart& part,
+               WordGraph::NodeIndex joint, RankMap& map) {
+  const Side side = lines.get_side();
+  const WordGraph::NodeIndex node = lines.get_node();
   ItemList added;
   for (CellSet cells = part.added.empty_cells; cells != 0; cells &= cells - 1)
     added.push_back(plan.board.get_empty_item(cells));
@@ -122,7 +135,7 @@ void map_lines(const MatrixPlan& plan, Side side, std::span<const std::uint64_t>
   const CellSet piece_cells =
       part.removed.piece == kNoItem ? 0 : plan.board.get_item(part.removed.piece).cells;
   for (std::vector<RankRange>& ranges : map) ranges.clear();
-  LineMapper{plan, side, selected_lines, map}.map_paths(
+  LineMapper{plan, side, lines.get_strip(), lines.get_first_line(), selected_lines, map}.map_paths(
       {node}, plan.graph.get_node(node).count_paths(side), {joint},
       piece_cells | part.removed.empty_cells, {added.data(), added.size()});
 }

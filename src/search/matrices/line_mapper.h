@@ -38,17 +38,17 @@ inline void append_range(std::vector<RankRange>& ranges, RankRange range) {
   if (!ranges.empty() && ranges.back().source + ranges.back().size == range.source &&
       ranges.back().target + ranges.back().size == range.target) {
     ranges.back().size += range.size;
-  } else if (range.size > 0) {
+  } else {
     ranges.push_back(range);
   }
 }
 
-// Sets `map` to the rank that `part` gives each of the `selected_lines` of `node`, among the
+// Sets `map` to the rank that `part` gives each of the `selected_lines` of `lines`, among the
 // paths of `joint`. That is the node at which the sides of the changed word meet.
-// Precondition: those are the lines on `side` that have part.removed.
-void map_lines(const MatrixPlan& plan, Side side, std::span<const std::uint64_t> selected_lines,
-               const MovePart& part, WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
-               RankMap& map);
+// Precondition: those are the lines that have part.removed.
+void map_lines(const MatrixPlan& plan, const LineSet& lines,
+               std::span<const std::uint64_t> selected_lines, const MovePart& part,
+               WordGraph::NodeIndex joint, RankMap& map);
 
 // A joint can lie on another level than the cut. Its long side then hands its nearest items over.
 struct Handover {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "search/matrices/item_rules.h"
-#include "search/matrices/word_graph.h"
+#include "search/matrices/line_strips.h"
 
 namespace neroli {
 
@@ -15,10 +15,10 @@ struct ItemPattern {
   ItemIndex piece = kNoItem;
 };
 
-// The rows or the columns of one block, with a bitmap per item of the lines that have it. Lines of
+// The rows or the columns of one band, with a bitmap per item of the lines that have it. Lines of
 // both parities are numbered together, in the order of their ranks.
 //
-// A move keeps that order: it maps the i-th line that allows it to the i-th that allows its
+// A closed move keeps that order: it maps the i-th line that allows it to the i-th that allows its
 // reverse.
 class LineSet {
  public:
@@ -28,7 +28,16 @@ class LineSet {
   LineSet(const ItemBoard& board, const WordGraph& graph, Side side)
       : board_(board), graph_(graph), side_(side) {}
 
-  void load_node(WordGraph::NodeIndex node);
+  // Does nothing if the set already has those lines.
+  void load_strip(WordGraph::NodeIndex node, const LineStrip& strip);
+
+  [[nodiscard]] Side get_side() const { return side_; }
+  [[nodiscard]] WordGraph::NodeIndex get_node() const { return node_; }
+  [[nodiscard]] const LineStrip& get_strip() const { return strip_; }
+  // Returns the index of line 0 among the lines of the block.
+  [[nodiscard]] std::uint32_t get_first_line() const {
+    return strip_.first_ranks[0] + strip_.first_ranks[1];
+  }
 
   [[nodiscard]] std::uint32_t get_parity(std::uint32_t line) const { return ranks_[line] % 2; }
   [[nodiscard]] std::uint32_t get_rank(std::uint32_t line) const { return ranks_[line] / 2; }
@@ -36,6 +45,10 @@ class LineSet {
 
   [[nodiscard]] bool is_inner_move(const ItemMove& move) const {
     return (move.first_cells & ~first_cells_) == 0;
+  }
+  // Returns true only for an inner move that leads no line into or out of the strip.
+  [[nodiscard]] bool is_closed_move(const ItemMove& move) const {
+    return (move.first_cells & ~closed_cells_) == 0;
   }
   [[nodiscard]] bool is_on_side(ItemIndex item) const {
     const CellSet cells = board_.get_item(item).cells;
@@ -64,16 +77,21 @@ class LineSet {
   struct LineGroup {
     WordGraph::NodeIndex node = 0;
     std::uint32_t parity = 0;
-    std::uint32_t end_line = 0;
+    std::int64_t end_line = 0;  // Relative to the strip, and possibly beyond it.
   };
 
   void extend_groups();
+  void open_edges(const LineGroup& group);
   void mark_item(ItemIndex item, std::uint32_t first_line, std::uint32_t end_line);
 
   const ItemBoard& board_;
   const WordGraph& graph_;
   Side side_;
+  WordGraph::NodeIndex node_ = 0;
+  LineStrip strip_;
   CellSet first_cells_ = 0;  // Where the items of this side can start.
+  // The first cells, without those of the items that decide whether a line is in the strip.
+  CellSet closed_cells_ = 0;
   CellSet empty_cells_ = 0;
   ByParity line_counts_{};
   std::vector<std::uint32_t> ranks_;  // By line: 2 * rank + parity.
@@ -81,7 +99,8 @@ class LineSet {
   Word items_;
   std::vector<std::uint32_t> bitmap_offsets_;  // By item.
   Bitmap bitmaps_;
-  std::vector<LineGroup> groups_;  // Ascending.
+  std::vector<LineGroup> groups_;      // Ascending.
+  std::int64_t first_group_line_ = 0;  // Negative if that group starts before the strip.
   std::vector<LineGroup> next_groups_;
 };
 

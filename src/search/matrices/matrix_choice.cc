@@ -54,14 +54,14 @@ std::uint64_t score_outlines(const Puzzle& puzzle, Orientation orientation) {
   const ItemBoard board(puzzle, orientation);
   std::vector<double> placement_counts(puzzle.classes.size() + 1);
   for (const Item& item : board.get_items()) ++placement_counts[item.class_index];
-  const int cell_count = std::popcount(board.get_all_cells());
+  const int cell_count = count_cells(board.get_all_cells());
   double score = 0;
   for (int cut = cell_count * 35 / 100; cut <= cell_count * 65 / 100; ++cut) {
     std::array<double, kMaxItemCellCount> probabilities{};
     for (const Item& item : board.get_items()) {
-      if (std::countr_zero(item.cells) >= cut) break;
+      if (find_first_cell(item.cells) >= cut) break;
       for (CellSet cells = item.cells >> cut; cells != 0; cells &= cells - 1) {
-        probabilities[std::countr_zero(cells)] +=
+        probabilities[find_first_cell(cells)] +=
             static_cast<double>(puzzle.classes[item.class_index].pieces.size()) /
             placement_counts[item.class_index];
       }
@@ -176,7 +176,7 @@ std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle
 
 std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan) {
   return std::max(2 * kGraphBytesPerNode * plan.graph.count_visited_nodes(),
-                  kBytesPerBand * plan.blocks_by_band.size());
+                  kBytesPerBand * plan.band_count);
 }
 
 bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> histogram) {

@@ -40,8 +40,7 @@ HWY_INLINE void visit_goal_panels(const MatrixVisit& visit, const PanelRecord& r
   const PanelDivider divider(visit.layout.pitches[kPrefixSide]);
   const auto* const row_masks = visit.tables->get_array<TableOffset>(
       visit.tables->goal_masks[visit.matrix % kMatricesPerBand]);
-  const auto* const band_masks =
-      visit.tables->get_array<std::uint32_t>((visit.band << visit.layout.band_shift) / 32);
+  const auto* const band_masks = visit.tables->get_array<std::uint32_t>(0);
   for (const std::uint32_t header : RecordWords(rows.headers)) {
     const std::size_t index = header / kHeaderUnit;
     const auto [panel, row] = divider.split_index(index);
@@ -106,14 +105,13 @@ class MatrixCompletion {
     const TableOffset lists =
         visit_.tables->neighbors[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
     if (lists == 0) return;
-    const std::uint32_t first_line = side == kPrefixSide ? 0 : visit_.band << layout_.band_shift;
     const PanelDivider divider(layout_.pitches[side]);
     const std::uint32_t* words = record.words;
     for (RecordWords headers = record.headers; !headers.empty();) {
       const RecordWords pass = headers.first(std::min(headers.size(), kPassPanelCount));
       const RecordWords moves =
-          list_moves(pass, words, visit_.tables->get_array<std::uint32_t>(lists + first_line),
-                     divider, layout_.get_panel_index(side, 0));
+          list_moves(pass, words, visit_.tables->get_array<std::uint32_t>(lists), divider,
+                     layout_.get_panel_index(side, 0));
       apply_moves(moves);
       headers = headers.subspan(pass.size());
     }

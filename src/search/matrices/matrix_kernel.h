@@ -18,7 +18,6 @@ struct MatrixVisit {
   const BlockTables* tables = nullptr;
   MatrixLayout layout;
   MatrixIndex matrix = 0;
-  std::uint32_t band = 0;  // In its block.
   std::uint32_t move_parity = 0;
   // By side: that side of the previous depth of the matrix that its inner moves come from.
   std::array<std::vector<PanelRecord>, 2> parents;

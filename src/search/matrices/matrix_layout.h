@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -10,11 +11,15 @@ namespace neroli {
 // A line is a row or a column. Its bits are divided into panels.
 inline constexpr std::uint32_t kPanelBitCount = 512;
 inline constexpr std::uint32_t kPanelWordCount = kPanelBitCount / 32;
-inline constexpr std::uint8_t kMaxBandShift = 24;
-inline constexpr std::uint32_t kMaxBlockColumnCount = 1U << 20;
 
-// A matrix's index is its block's first one, plus 4 * band, plus the parity bits of its sides. The
-// matrices of one band exchange lines, so their records share a prefix: the index / 4.
+// A matrix's rows times its columns are at most this.
+inline constexpr std::uint32_t kMaxMatrixArea = 1 << 23;
+// With that area, these lines per side keep a matrix below 2^16 panels.
+inline constexpr std::uint32_t kMaxMatrixLineCount = 28 << 10;
+
+// A matrix's index is 4 * band, plus the parity bits of its sides. The matrices of one band
+// exchange lines, so their records share a prefix: the band.
+using BandIndex = std::uint32_t;
 using MatrixIndex = std::uint32_t;
 inline constexpr MatrixIndex kMatricesPerBand = 4;
 constexpr MatrixIndex get_parity_bit(Side side) { return side == kPrefixSide ? 2 : 1; }
@@ -29,19 +34,14 @@ struct MatrixBit {
   auto operator<=>(const MatrixBit&) const = default;
 };
 
-// The shape of the matrices of one block. The columns of a large block are divided into bands,
-// whose matrices fit in the cache. A matrix is held twice, as rows and then as columns. Each side
-// has the first panel of every line, then the second panel of every line, and so on.
+// The shape of the matrices of one band. A matrix is held twice, as rows and then as columns. Each
+// side has the first panel of every line, then the second panel of every line, and so on.
 struct MatrixLayout {
-  MatrixLayout() = default;
-  // Returns true if such a block can be divided into matrices of at most 2^16 panels.
-  static bool can_hold(std::uint32_t row_count, std::uint32_t column_count);
-  // Precondition: the counts are positive, and can_hold them.
-  // A block of more than `max_panel_count` panels gets bands.
-  MatrixLayout(std::uint32_t row_count, std::uint32_t column_count, std::uint32_t max_panel_count);
+  // Returns the pitch of a side that has `line_counts`.
+  static std::uint16_t compute_pitch(const ByParity& line_counts) {
+    return (std::max(line_counts[0], line_counts[1]) + 7) & ~7U;
+  }
 
-  [[nodiscard]] bool has_bands() const { return band_shift < kMaxBandShift; }
-  [[nodiscard]] std::uint32_t get_band_size() const { return 1U << band_shift; }
   // Returns the panels of one line.
   [[nodiscard]] std::uint32_t count_panels(Side side) const {
     return (pitches[get_other_side(side)] + kPanelBitCount - 1) / kPanelBitCount;
@@ -55,9 +55,8 @@ struct MatrixLayout {
     return get_panel_index(side, count_panels(side));
   }
 
-  std::array<std::uint16_t, 2>
-      pitches{};  // By side: the lines of a band, rounded up to a multiple of 8.
-  std::uint8_t band_shift = kMaxBandShift;
+  // By side: the lines of the larger parity, rounded up to a multiple of 8.
+  std::array<std::uint16_t, 2> pitches{};
 };
 
 }  // namespace neroli

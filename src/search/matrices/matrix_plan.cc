@@ -14,105 +14,161 @@ namespace neroli {
 
 namespace {
 
-std::uint32_t choose_cut_level(const WordGraph& graph) {
+// About 10^14 legal positions.
+constexpr std::size_t kMaxBandCount = 1 << 24;
+
+// Returns the number of items by which a move can lengthen or shorten a prefix.
+std::uint32_t compute_max_level_change(const ItemBoard& board) {
+  int max_area = 0;
+  for (const Item& item : board.get_items()) max_area = std::max(max_area, count_cells(item.cells));
+  return std::min(max_area, board.get_empty_count());
+}
+
+std::uint32_t choose_cut_level(const ItemBoard& board, const WordGraph& graph) {
   const std::vector<WordGraph::Level>& levels = graph.get_levels();
   std::vector<std::uint32_t> indices(levels.size());
   std::iota(indices.begin(), indices.end(), 0);
   std::ranges::stable_sort(indices, {},
                            [&](std::uint32_t index) { return levels[index].count_lines(); });
-  const auto can_hold_block = [&](WordGraph::NodeIndex node) {
-    const auto& [row_counts, column_counts] = graph.get_node(node).path_counts;
-    return MatrixLayout::can_hold(std::ranges::max(row_counts), std::ranges::max(column_counts));
-  };
+  // The tables rank the lines of every level that a move can bring the cut's cells to.
+  const std::uint32_t level_change = compute_max_level_change(board);
   for (const std::uint32_t index : indices) {
-    const WordGraph::Level& level = levels[index];
-    if (level.max_path_count < kMaxBlockColumnCount &&
-        std::ranges::all_of(std::views::iota(level.first_node, level.first_node + level.node_count),
-                            can_hold_block))
+    const std::size_t last_index = std::min<std::size_t>(index + level_change, levels.size() - 1);
+    const std::size_t first_index = index - std::min(index, level_change);
+    if (std::max(levels[last_index].max_path_counts[kPrefixSide],
+                 levels[first_index].max_path_counts[kSuffixSide]) < UINT32_MAX)
       return index;
   }
   throw RepresentationError("bit matrices cannot hold so many arrangements of half of the board");
 }
 
-}  // namespace
-
-MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
-                       const MatrixPlanLimits& limits)
-    : orientation(orientation),
-      board(puzzle, orientation),
-      rules(puzzle, board, limits.move_count),
-      graph(board, limits.node_count, limits.report_progress),
-      move_parity(puzzle.metric == Metric::kStep ? 1 : 0),
-      cut_level(choose_cut_level(graph)),
-      blocks_by_node(get_cut().node_count) {
-  std::vector<WordGraph::NodeIndex> nodes(get_cut().node_count);
-  std::iota(nodes.begin(), nodes.end(), get_cut().first_node);
-  std::ranges::sort(nodes, {}, [&](WordGraph::NodeIndex index) {
-    return std::pair(graph.get_node(index).counts, graph.get_node(index).cells);
-  });
-  for (const WordGraph::NodeIndex node : nodes) {
-    const auto& [row_counts, column_counts] = graph.get_node(node).path_counts;
-    const std::uint32_t column_count = std::ranges::max(column_counts);
-    const MatrixBlock block{
-        node, static_cast<MatrixIndex>(blocks_by_band.size() * kMatricesPerBand),
-        MatrixLayout(std::ranges::max(row_counts), column_count, limits.matrix_panel_count)};
-    blocks_by_band.insert(blocks_by_band.end(), ((column_count - 1) >> block.layout.band_shift) + 1,
-                          blocks.size());
-    blocks_by_node[node - get_cut().first_node] = blocks.emplace_back(block);
-    if (blocks_by_band.size() > limits.band_count)
-      throw RepresentationError(
-          fmt::format("bit matrices cannot hold more than {} bands at this --memory",
-                      limits.band_count),
-          RepresentationLimit::kMemory);
+void require_band_count(double band_count, const MatrixPlanLimits& limits) {
+  if (band_count > kMaxBandCount) {
+    throw RepresentationError(
+        fmt::format("bit matrices cannot hold more than {} bands", kMaxBandCount));
+  }
+  if (band_count > static_cast<double>(limits.band_count)) {
+    throw RepresentationError(
+        fmt::format("bit matrices cannot hold more than {} bands at this --memory",
+                    limits.band_count),
+        RepresentationLimit::kMemory);
   }
 }
 
-std::uint32_t MatrixPlan::find_block(std::uint64_t band) const {
-  if (band >= blocks_by_band.size())
-    throw CorruptDataError(fmt::format("band={} does not exist", band));
-  return blocks_by_band[band];
+}  // namespace
+
+MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
+                       const MatrixPlanLimits& limits)
+    : parameters(parameters),
+      board(puzzle, parameters % kOrientationCount),
+      rules(puzzle, board, limits.move_count),
+      graph(board, limits.node_count, limits.report_progress),
+      move_parity(puzzle.metric == Metric::kStep ? 1 : 0),
+      cut_level(choose_cut_level(board, graph)),
+      blocks_by_node(get_cut().node_count) {
+  const std::uint32_t max_area = kMaxMatrixArea >> (parameters / kOrientationCount);
+  require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
+  std::vector<WordGraph::NodeIndex> nodes(get_cut().node_count);
+  std::iota(nodes.begin(), nodes.end(), get_cut().first_node);
+  std::ranges::sort(nodes, {}, [&](WordGraph::NodeIndex index) { return graph.get_suffix(index); });
+  blocks.reserve(nodes.size());
+  for (const WordGraph::NodeIndex node : nodes) {
+    MatrixBlock block{.node = node,
+                      .first_band = band_count,
+                      .first_boundary = static_cast<std::uint32_t>(boundaries.size())};
+    block.strip_counts = divide_block(graph, node, max_area, boundaries);
+    const auto [row_strip_count, column_strip_count] = block.strip_counts;
+    require_band_count(band_count + (static_cast<double>(row_strip_count) * column_strip_count),
+                       limits);
+    band_count += row_strip_count * column_strip_count;
+    blocks_by_node[node - get_cut().first_node] = blocks.emplace_back(block);
+  }
+}
+
+MatrixParameters MatrixPlan::compute_small_band_parameters() const {
+  constexpr double kBandsPerBlock = 4;
+  const double area = graph.count_words() / get_cut().node_count / kBandsPerBlock;
+  const auto halving_count = static_cast<std::uint32_t>(
+      std::log2(kMaxMatrixArea / std::clamp<double>(area, 1, kMaxMatrixArea)));
+  return (parameters % kOrientationCount) + (kOrientationCount * halving_count);
+}
+
+void MatrixPlan::require_band(std::uint64_t index) const {
+  if (index >= band_count) throw CorruptDataError(fmt::format("band={} does not exist", index));
+}
+
+MatrixBand MatrixPlan::find_band(std::uint64_t index) const {
+  require_band(index);
+  const MatrixBlock& block =
+      *std::prev(std::ranges::upper_bound(blocks, index, {}, &MatrixBlock::first_band));
+  const BandIndex offset = index - block.first_band;
+  return {static_cast<BandIndex>(index),
+          block.node,
+          {get_strip(block, kPrefixSide, offset / block.strip_counts[kSuffixSide]),
+           get_strip(block, kSuffixSide, offset % block.strip_counts[kSuffixSide])}};
+}
+
+LineStrip MatrixPlan::get_strip(const MatrixBlock& block, Side side, std::uint32_t index) const {
+  const std::span<const ByParity> ranks = list_boundaries(block, side);
+  return {index == 0 ? ByParity{} : ranks[index - 1],
+          index == ranks.size() ? graph.get_node(block.node).path_counts[side] : ranks[index]};
+}
+
+std::uint32_t MatrixPlan::find_strip(const MatrixBlock& block, Side side, std::uint32_t parity,
+                                     std::uint32_t rank) const {
+  const std::span<const ByParity> ranks = list_boundaries(block, side);
+  return std::ranges::upper_bound(ranks, rank, {},
+                                  [&](const ByParity& boundary) { return boundary[parity]; }) -
+         ranks.begin();
 }
 
 MatrixBit MatrixPlan::encode_position(const Position& position) const {
   const Word word = board.encode_word(position);
-  const auto suffix = std::span(word).subspan(cut_level);
-  ItemCounts counts = 0;
-  CellSet cells = 0;
-  for (const ItemIndex item : suffix) {
-    counts += board.get_item(item).count_unit;
-    cells |= board.get_item(item).cells;
+  const auto suffix_items = std::span(word).subspan(cut_level);
+  WordGraph::Suffix suffix;
+  for (const ItemIndex item : suffix_items) {
+    suffix.counts += board.get_item(item).count_unit;
+    suffix.cells |= board.get_item(item).cells;
   }
-  WordGraph::Cursor row{graph.find_node(counts, cells)};
-  WordGraph::Cursor column = row;
-  const MatrixBlock& block = get_node_block(row.node);
+  const MatrixBlock& block = get_node_block(graph.find_node(suffix));
+  std::array<WordGraph::Cursor, 2> lines{{{block.node}, {block.node}}};
+  auto& [row, column] = lines;
   for (const ItemIndex item : std::views::reverse(std::span(word).first(cut_level)))
     row = graph.follow_item(row, kPrefixSide, item);
-  for (const ItemIndex item : suffix) column = graph.follow_item(column, kSuffixSide, item);
-  const std::uint32_t band = column.first_ranks[0] >> block.layout.band_shift;
-  const std::uint32_t bit = column.first_ranks[0] & (block.layout.get_band_size() - 1);
+  for (const ItemIndex item : suffix_items) column = graph.follow_item(column, kSuffixSide, item);
+  std::array<std::uint32_t, 2> strip_indices{};
+  std::array<std::uint32_t, 2> ranks{};
+  MatrixBand band;
+  for (const Side side : kSides) {
+    const WordGraph::Cursor& line = lines[side];
+    strip_indices[side] = find_strip(block, side, line.parity, line.first_ranks[0]);
+    band.strips[side] = get_strip(block, side, strip_indices[side]);
+    ranks[side] = line.first_ranks[0] - band.strips[side].first_ranks[line.parity];
+  }
   const std::uint32_t panel_index =
-      block.layout.get_panel_index(kPrefixSide, bit / kPanelBitCount) + row.first_ranks[0];
-  return {block.first_matrix + (band * kMatricesPerBand) +
+      band.get_layout().get_panel_index(kPrefixSide, ranks[kSuffixSide] / kPanelBitCount) +
+      ranks[kPrefixSide];
+  return {(block.get_band_index(strip_indices[kPrefixSide], strip_indices[kSuffixSide]) *
+           kMatricesPerBand) +
               (row.parity * get_parity_bit(kPrefixSide)) + column.parity,
-          (panel_index * kPanelBitCount) + (bit % kPanelBitCount)};
+          (panel_index * kPanelBitCount) + (ranks[kSuffixSide] % kPanelBitCount)};
 }
 
 Position MatrixPlan::decode_position(MatrixBit bit) const {
-  const auto& [node, first_matrix, layout] = blocks[find_block(bit.matrix / kMatricesPerBand)];
+  const MatrixBand band = find_band(bit.matrix / kMatricesPerBand);
+  const std::uint32_t pitch = band.get_layout().pitches[kPrefixSide];
   const std::uint32_t panel_index = bit.address / kPanelBitCount;
-  const std::uint32_t first_column = (bit.matrix - first_matrix) / kMatricesPerBand
-                                     << layout.band_shift;
-  const std::array ranks{panel_index % layout.pitches[kPrefixSide],
-                         first_column +
-                             (panel_index / layout.pitches[kPrefixSide] * kPanelBitCount) +
-                             (bit.address % kPanelBitCount)};
+  const std::array ranks{panel_index % pitch,
+                         (panel_index / pitch * kPanelBitCount) + (bit.address % kPanelBitCount)};
   Word word;
   word.reserve(graph.get_levels().size());
   for (const Side side : kSides) {
-    if (ranks[side] >= graph.get_node(node).path_counts[side][get_side_parity(bit.matrix, side)]) {
+    const std::uint32_t parity = get_side_parity(bit.matrix, side);
+    if (ranks[side] >= band.strips[side].get_line_counts()[parity]) {
       throw CorruptDataError(fmt::format("matrix={} has no address={}", bit.matrix, bit.address));
     }
-    graph.append_path(node, side, get_side_parity(bit.matrix, side), ranks[side], word);
+    graph.append_path(band.node, side, parity, band.strips[side].first_ranks[parity] + ranks[side],
+                      word);
   }
   return board.decode_word(std::move(word));
 }

@@ -96,15 +96,14 @@ class MatrixRepresentation final : public Representation {
     constexpr double kLinesPerKey = 12;
     const double lines_per_word = plan_->estimate_size() / plan_->graph.count_words();
     std::vector<std::uint32_t> loads;
-    for (const std::uint32_t block : plan_->blocks_by_band) {
-      const auto& [rows, columns] = plan_->graph.get_node(plan_->blocks[block].node).path_counts;
-      const double row_count = rows[0] + rows[1];
-      const double column_count = columns[0] + columns[1];
+    loads.reserve(plan_->band_count);
+    for (BandIndex band = 0; band < plan_->band_count; ++band) {
+      const auto [rows, columns] = plan_->find_band(band).strips;
+      const double row_count = rows.get_line_counts()[0] + rows.get_line_counts()[1];
+      const double column_count = columns.get_line_counts()[0] + columns.get_line_counts()[1];
       const double size = MatrixPlan::kLinesPerBlock + row_count + column_count +
                           (row_count * column_count * lines_per_word);
-      const auto band_count =
-          static_cast<double>(std::ranges::equal_range(plan_->blocks_by_band, block).size());
-      loads.push_back(static_cast<std::uint32_t>(size / 2 / kLinesPerKey / band_count));
+      loads.push_back(static_cast<std::uint32_t>(size / 2 / kLinesPerKey));
     }
     return loads;
   }

@@ -47,9 +47,9 @@ TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
     const Puzzle puzzle = create_tray(metric, "['AB...', 'CD...', '.....']");
     const auto space = create_position_space(puzzle);
     const auto plan = std::make_shared<const MatrixPlan>(
-        puzzle, 0,
-        MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000, .matrix_panel_count = 1});
-    ASSERT_GT(plan->blocks_by_band.size(), plan->blocks.size());
+        puzzle, 15 * kOrientationCount,
+        MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000});
+    ASSERT_GT(plan->band_count, plan->blocks.size());
     const auto expected_counts =
         count_first_depths(*create_position_representation(space), *space, kDepthCount);
     std::uint64_t memory_bytes = 0;

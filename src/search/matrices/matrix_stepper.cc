@@ -37,7 +37,7 @@ class MatrixStepper final : public DepthStepper {
                    if (byte_count > scratch_byte_limit_) scratch_ = {};
                    charge_excess_memory(byte_count);
                  }),
-        successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
+        successors_(std::size_t{plan.band_count} * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
     if (input.prepares_tables) prepare_tables(input);
@@ -54,10 +54,9 @@ class MatrixStepper final : public DepthStepper {
       unread_records[role] = records_[role];
     }
     for (Band band = take_band(unread_records, input.depth); band.index != kMaxPrefix;) {
-      if (!band.tables) band.tables = cache_.get_tables(band.block, input.depth, builder_);
+      if (!band.tables) band.tables = cache_.get_tables(band.index, input.depth, builder_);
       Band next_band = take_band(unread_records, input.depth);
-      if (next_band.block == band.block) next_band.tables = band.tables;
-      plan_prefetches(next_band, next_band.block != band.block);
+      plan_prefetches(next_band);
       const std::uint64_t earlier_count = task.output.position_counts[0];
       visit_band(band, task);
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
@@ -102,7 +101,6 @@ class MatrixStepper final : public DepthStepper {
 
   struct Band {
     KeyWord index = kMaxPrefix;
-    std::uint32_t block = 0;
     std::shared_ptr<const BlockTables> tables;
     RoleArray<std::span<const RecordView>> records;
   };
@@ -111,7 +109,7 @@ class MatrixStepper final : public DepthStepper {
     if (map == listed_map_) return;
     listed_map_ = map;
     band_owners_.clear();
-    const KeyWord band_count = plan_.blocks_by_band.size();
+    const KeyWord band_count = plan_.band_count;
     for (std::size_t range = 1; range < map.owners.size(); ++range)
       band_owners_.resize(std::min(map.first_prefixes[range], band_count), map.owners[range - 1]);
     if (map.owners.size() > 1) band_owners_.resize(band_count, map.owners.back());
@@ -119,9 +117,9 @@ class MatrixStepper final : public DepthStepper {
 
   void prepare_tables(const StepInput& input) {
     for (const auto& [first, last] : input.intervals) {
-      for (KeyWord band = first; band <= last && band < plan_.blocks_by_band.size(); ++band) {
+      for (KeyWord band = first; band <= last && band < plan_.band_count; ++band) {
         input.throw_if_stopped();
-        cache_.prepare_tables(plan_.blocks_by_band[band], builder_);
+        cache_.prepare_tables(band, builder_);
       }
     }
   }
@@ -134,8 +132,7 @@ class MatrixStepper final : public DepthStepper {
         band.index = std::min(band.index, unread_records[role][0].prefix);
     }
     if (band.index == kMaxPrefix) return band;
-    band.block = plan_.find_block(band.index);
-    band.tables = cache_.find_tables(band.block, depth);
+    band.tables = cache_.find_tables(band.index, depth);
     for (const RunRole role : kMatrixInputRoles) {
       std::span<const RecordView>& records = unread_records[role];
       const auto first = std::ranges::find_if(
@@ -149,7 +146,7 @@ class MatrixStepper final : public DepthStepper {
     return band;
   }
 
-  void plan_prefetches(const Band& band, bool includes_tables) {
+  void plan_prefetches(const Band& band) {
     // A thin depth reads little of the tables.
     constexpr std::size_t kMaxTableBytesPerRecordByte = 64;
     scratch_.prefetches.clear();
@@ -164,7 +161,7 @@ class MatrixStepper final : public DepthStepper {
           scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
     }
-    if (includes_tables && band.tables) {
+    if (band.tables) {
       const auto bytes = std::as_bytes(std::span(band.tables->words).first(band.tables->shuffles));
       if (bytes.size() < kMaxTableBytesPerRecordByte * parent_bytes)
         scratch_.prefetches.add_range(bytes);
@@ -195,7 +192,6 @@ class MatrixStepper final : public DepthStepper {
 
   void visit_band(const Band& band, Task& task) {
     distribute_records(band);
-    const MatrixBlock& block = plan_.blocks[band.block];
     MatrixIndex matrix = band.index * kMatricesPerBand;
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
@@ -203,8 +199,7 @@ class MatrixStepper final : public DepthStepper {
           visit.candidates.empty())
         continue;
       visit.tables = band.tables.get();
-      visit.layout = block.layout;
-      visit.band = (visit.matrix - block.first_matrix) / kMatricesPerBand;
+      visit.layout = band.tables->layout;
       visit.move_parity = plan_.move_parity;
       visit.owners = band_owners_;
       const CompletedMatrix completed = complete_matrix(visit, scratch_);

@@ -16,51 +16,19 @@ namespace {
 
 using Crossing = CrossingList::Crossing;
 
-// The columns of one band in the source block and of one in the target block.
-struct BandPair {
-  std::uint32_t first_source = 0;
-  std::uint32_t source_size = 0;
-  std::uint32_t first_target = 0;
-  std::uint32_t target_size = 0;
-};
-
-// Sets `output` to the parts of the ascending `ranges` that stay inside `bands`, relative to those.
-void clip_ranges(std::span<const RankRange> ranges, Side side, const BandPair& bands,
-                 std::vector<RankRange>& output) {
-  if (side == kPrefixSide ||
-      std::min(bands.source_size, bands.target_size) > kMaxBlockColumnCount) {
-    output.assign(ranges.begin(), ranges.end());
-    return;
-  }
-  output.clear();
-  const auto is_before = [&](const RankRange& range) {
-    return range.source + range.size <= bands.first_source ||
-           range.target + range.size <= bands.first_target;
-  };
-  for (auto next = std::ranges::partition_point(ranges, is_before); next != ranges.end(); ++next) {
-    RankRange range = *next;
-    range.take_front(std::max(std::max(range.source, bands.first_source) - range.source,
-                              std::max(range.target, bands.first_target) - range.target));
-    range.source -= bands.first_source;
-    range.target -= bands.first_target;
-    if (range.source >= bands.source_size || range.target >= bands.target_size) return;
-    output.push_back(range.take_front(
-        std::min(bands.source_size - range.source, bands.target_size - range.target)));
-  }
-}
-
 class ProductWriter {
  public:
-  ProductWriter(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                VectorShape shape, TableLimit& limit, BlockTables& tables)
+  ProductWriter(const MatrixPlan& plan, const CrossingList& list, VectorShape shape,
+                TableLimit& limit, BlockTables& tables)
       : parity_count_(plan.move_parity + 1),
-        layout_(block.layout),
         list_(list),
         shape_(shape),
         limit_(limit),
         tables_(tables) {}
 
   std::vector<std::uint32_t> write_product_sets() {
+    for (std::uint32_t map = 0; map < list_.maps.size(); ++map)
+      costs_.push_back(estimate_cost(map));
     std::array<std::vector<const Crossing*>, 2> crossings;
     for (const Crossing& crossing : list_.crossings)
       crossings[choose_picked_side(crossing)].push_back(&crossing);
@@ -68,12 +36,8 @@ class ProductWriter {
       std::ranges::sort(crossings[side], {}, [side](const Crossing* crossing) {
         return get_product_key(*crossing, side);
       });
-    std::vector<ProductSet> sets;
-    for (std::uint32_t column = 0; column < std::ranges::max(tables_.line_counts[kSuffixSide]);
-         column += layout_.get_band_size()) {
-      for (const Side side : kSides)
-        sets.push_back(write_product_set(crossings[side], side, column));
-    }
+    const std::array sets{write_product_set(crossings[kPrefixSide], kPrefixSide),
+                          write_product_set(crossings[kSuffixSide], kSuffixSide)};
     tables_.product_sets = append_array(tables_, sets);
     return std::move(shuffle_words_);
   }
@@ -85,7 +49,7 @@ class ProductWriter {
     std::uint64_t instruction_count = 0;
   };
 
-  [[nodiscard]] MapCost estimate_cost(const CrossingList::LineMap& map) const {
+  [[nodiscard]] MapCost estimate_cost(std::uint32_t map) const {
     constexpr std::uint32_t kLoopLineCount = 8;
     constexpr std::uint32_t kShuffleInstructionCount = 16;
     constexpr std::uint32_t kLayerInstructionCount = 5;
@@ -113,8 +77,8 @@ class ProductWriter {
   }
 
   [[nodiscard]] Side choose_picked_side(const Crossing& crossing) const {
-    const MapCost rows = estimate_cost(crossing.maps[kPrefixSide]);
-    const MapCost columns = estimate_cost(crossing.maps[kSuffixSide]);
+    const MapCost rows = costs_[crossing.maps[kPrefixSide]];
+    const MapCost columns = costs_[crossing.maps[kSuffixSide]];
     return rows.line_count * columns.instruction_count <=
                    columns.line_count * rows.instruction_count
                ? kPrefixSide
@@ -123,25 +87,18 @@ class ProductWriter {
 
   // Crossings that differ only in their picked lines share a product.
   static std::uint64_t get_product_key(const Crossing& crossing, Side picked_side) {
-    const CrossingList::LineMap& map = crossing.maps[get_other_side(picked_side)];
-    return (std::uint64_t{crossing.target->first_matrix + crossing.parity_bits} << 32) +
-           map.firsts[map.sizes[0] == 0 ? 1 : 0];
+    return (std::uint64_t{crossing.target_matrix} << 32) +
+           crossing.maps[get_other_side(picked_side)];
   }
 
-  ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side,
-                               std::uint32_t first_column) {
+  ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side) {
     for (auto first = crossings.begin(); first != crossings.end();) {
       const auto end =
           std::find_if(first, std::ranges::next(first, kMaxCrossingsPerProduct, crossings.end()),
                        [&](const Crossing* other) {
                          return get_product_key(*other, side) != get_product_key(**first, side);
                        });
-      const std::span group(std::exchange(first, end), end);
-      const std::uint32_t target_size = group[0]->target->layout.get_band_size();
-      for (const std::uint32_t band : list_target_bands(group, first_column)) {
-        add_product(group, side,
-                    {first_column, layout_.get_band_size(), band * target_size, target_size});
-      }
+      add_product({std::exchange(first, end), end}, side);
     }
     ProductSet set{.product_count = static_cast<std::uint32_t>(products_[0].size())};
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
@@ -156,48 +113,23 @@ class ProductWriter {
     return set;
   }
 
-  const std::vector<std::uint32_t>& list_target_bands(std::span<const Crossing* const> group,
-                                                      std::uint32_t first_column) {
-    const MatrixLayout& target = group[0]->target->layout;
-    target_bands_.clear();
-    if (!layout_.has_bands() && !target.has_bands()) return target_bands_ = {0};
-    for (const Crossing* crossing : group) {
-      for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
-        clip_ranges(list_.get_ranges(crossing->maps[kSuffixSide], parity), kSuffixSide,
-                    {first_column, layout_.get_band_size(), 0, kMaxBlockColumnCount}, ranges_);
-        for (const RankRange& range : ranges_) {
-          for (std::uint32_t band = range.target >> target.band_shift;
-               band <= (range.target + range.size - 1) >> target.band_shift; ++band) {
-            if (target_bands_.empty() || target_bands_.back() != band)
-              target_bands_.push_back(band);
-          }
-        }
-      }
-    }
-    std::ranges::sort(target_bands_);
-    target_bands_.erase(std::ranges::unique(target_bands_).begin(), target_bands_.end());
-    return target_bands_;
-  }
-
-  void add_product(std::span<const Crossing* const> group, Side side, const BandPair& bands) {
+  void add_product(std::span<const Crossing* const> group, Side side) {
     const Crossing& first = *group[0];
-    const Side other_side = get_other_side(side);
-    const MatrixIndex target_matrix =
-        first.target->first_matrix +
-        ((bands.first_target >> first.target->layout.band_shift) * kMatricesPerBand) +
-        first.parity_bits;
+    const MatrixLayout target_layout{{list_.maps[first.maps[kPrefixSide]].target_pitch,
+                                      list_.maps[first.maps[kSuffixSide]].target_pitch}};
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
       std::uint32_t crossing_index = products_[parity].size() * kMaxCrossingsPerProduct;
       for (const Crossing* crossing : group) {
-        clip_ranges(list_.get_ranges(crossing->maps[side], parity), side, bands, ranges_);
-        for (const RankRange& range : ranges_) add_lines(range, parity, crossing_index);
+        for (const RankRange& range : list_.get_ranges(crossing->maps[side], parity))
+          add_lines(range, parity, crossing_index);
         ++crossing_index;
       }
-      clip_ranges(list_.get_ranges(first.maps[other_side], parity), other_side, bands, ranges_);
+      const auto ranges = list_.get_ranges(first.maps[get_other_side(side)], parity);
+      ranges_.assign(ranges.begin(), ranges.end());
       const TableOffset offset = shuffle_words_.size();
       products_[parity].push_back(
-          {target_matrix, offset,
-           write_shuffles(ranges_, side, layout_, first.target->layout, shape_, shuffle_words_)});
+          {first.target_matrix, offset,
+           write_shuffles(ranges_, side, tables_.layout, target_layout, shape_, shuffle_words_)});
     }
     std::size_t byte_count =
         std::span(tables_.words).size_bytes() + std::span(shuffle_words_).size_bytes();
@@ -229,13 +161,12 @@ class ProductWriter {
   }
 
   std::uint32_t parity_count_;
-  MatrixLayout layout_;
   const CrossingList& list_;
   VectorShape shape_;
   TableLimit& limit_;
   BlockTables& tables_;
+  std::vector<MapCost> costs_;  // By map.
   std::vector<RankRange> ranges_;
-  std::vector<std::uint32_t> target_bands_;
   std::vector<std::uint32_t> shuffle_words_;
   // The current set, by parity.
   std::array<std::vector<LineWindow>, 2> windows_;
@@ -245,10 +176,10 @@ class ProductWriter {
 
 }  // namespace
 
-std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const MatrixBlock& block,
-                                          const CrossingList& list, VectorShape shape,
-                                          TableLimit& limit, BlockTables& tables) {
-  return ProductWriter(plan, block, list, shape, limit, tables).write_product_sets();
+std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const CrossingList& list,
+                                          VectorShape shape, TableLimit& limit,
+                                          BlockTables& tables) {
+  return ProductWriter(plan, list, shape, limit, tables).write_product_sets();
 }
 
 }  // namespace neroli

@@ -7,10 +7,10 @@ namespace neroli {
 
 class TableLimit;
 
-// Sets tables.product_sets to the products of `list`, which are moves from `block`. Returns
+// Sets tables.product_sets to the products of `list`. Returns
 // the words for tables.shuffles.
-std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const MatrixBlock& block,
-                                          const CrossingList& list, VectorShape shape,
-                                          TableLimit& limit, BlockTables& tables);
+std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const CrossingList& list,
+                                          VectorShape shape, TableLimit& limit,
+                                          BlockTables& tables);
 
 }  // namespace neroli

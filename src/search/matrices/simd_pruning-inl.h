@@ -126,12 +126,9 @@ class CrossingPruner {
                                                    std::size_t last_index) const {
     const BlockTables& tables = *visit_.tables;
     const std::uint32_t parity = get_side_parity(visit_.matrix, side_);
-    const std::uint32_t first_line =
-        side_ == kPrefixSide ? 0 : visit_.band << visit_.layout.band_shift;
-    const auto* const offsets =
-        tables.get_array<std::uint32_t>(tables.neighbors[side_][parity] + first_line);
+    const auto* const offsets = tables.get_array<std::uint32_t>(tables.neighbors[side_][parity]);
     const auto* const direct_counts =
-        tables.get_array<std::uint8_t>(tables.direct_counts[side_][parity]) + first_line;
+        tables.get_array<std::uint8_t>(tables.direct_counts[side_][parity]);
     const auto* const neighbors = tables.get_array<std::uint16_t>(0);
     const std::uint32_t* const matrix = scratch_.panels.get_words();
     const std::size_t pitch = visit_.layout.pitches[side_];

@@ -8,7 +8,7 @@ namespace neroli {
 namespace {
 
 constexpr std::uint64_t kUnlimited = ~std::uint64_t{0};
-// The search has probably left a block that it has not visited for this many depths.
+// The search has probably left a band that it has not visited for this many depths.
 constexpr std::uint64_t kIdleDepthCount = 12;
 
 }  // namespace
@@ -16,66 +16,76 @@ constexpr std::uint64_t kIdleDepthCount = 12;
 TableCache::TableCache(const MatrixPlan& plan, MemoryAccountant accountant)
     : plan_(plan),
       accountant_(std::move(accountant)),
-      entries_(plan.blocks.size()),
+      pages_((plan.band_count / kPageSize) + 1),
       evictor_(accountant_.add_evictor(
           [this](std::uint64_t byte_count) { evict_tables(byte_count, kUnlimited); })) {}
 
-std::shared_ptr<const BlockTables> TableCache::find_tables(std::uint32_t block,
-                                                           std::uint64_t depth) {
-  const std::scoped_lock lock(get_mutex(block));
-  entries_[block].depth = depth;
-  return entries_[block].tables;
+TableCache::LockedEntry TableCache::lock_entry(std::uint64_t band) {
+  plan_.require_band(band);
+  std::unique_lock lock(get_mutex(band / kPageSize));
+  std::unique_ptr<Page>& page = pages_[band / kPageSize];
+  if (!page) page = std::make_unique<Page>();
+  return {std::move(lock), (*page)[band % kPageSize]};
 }
 
-std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint32_t block, std::uint64_t depth,
+std::shared_ptr<const BlockTables> TableCache::find_tables(std::uint64_t band,
+                                                           std::uint64_t depth) {
+  const auto [lock, entry] = lock_entry(band);
+  entry.depth = depth;
+  return entry.tables;
+}
+
+std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint64_t band, std::uint64_t depth,
                                                           BlockBuilder& builder) {
-  if (auto tables = find_tables(block, depth)) return tables;
+  if (auto tables = find_tables(band, depth)) return tables;
   // Reusing the memory of idle tables is much cheaper than touching new pages.
   if (std::uint64_t swept_depth = swept_depth_;
       depth >= swept_depth + (kIdleDepthCount / 3) && depth > kIdleDepthCount &&
       swept_depth_.compare_exchange_strong(swept_depth, depth)) {
     evict_tables(kUnlimited, depth - kIdleDepthCount);
   }
-  return add_tables(block, builder);
+  return add_tables(band, builder);
 }
 
-void TableCache::prepare_tables(std::uint32_t block, BlockBuilder& builder) {
+void TableCache::prepare_tables(std::uint64_t band, BlockBuilder& builder) {
   if (accountant_.get_available_bytes(MemoryClass::kEvictable) <
       accountant_.get_capacity_bytes() / 2)
     return;
-  if (const std::scoped_lock lock(get_mutex(block));
-      entries_[block].tables || entries_[block].depth != kUnvisited)
+  if (const auto [lock, entry] = lock_entry(band); entry.tables || entry.depth != kUnvisited)
     return;
-  add_tables(block, builder);
+  add_tables(band, builder);
 }
 
-std::shared_ptr<const BlockTables> TableCache::add_tables(std::uint32_t block,
+std::shared_ptr<const BlockTables> TableCache::add_tables(std::uint64_t band,
                                                           BlockBuilder& builder) {
-  auto tables = std::make_shared<const BlockTables>(builder.build_tables(plan_.blocks[block]));
+  auto tables = std::make_shared<const BlockTables>(builder.build_tables(band));
   const std::size_t byte_count =
       sizeof(BlockTables) + (tables->words.capacity() * sizeof(std::uint32_t));
-  // Every depth visits the blocks in the same order, so replacing one table by another gains
+  // Every depth visits the bands in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
-    const std::scoped_lock lock(get_mutex(block));
-    entries_[block] = {tables, std::move(*memory), entries_[block].depth};
+    const auto [lock, entry] = lock_entry(band);
+    entry = {tables, std::move(*memory), entry.depth};
   }
   return tables;
 }
 
 void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth) {
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> blocks_by_depth;
-  for (std::uint32_t block = 0; block < entries_.size(); ++block) {
-    const std::scoped_lock lock(get_mutex(block));
-    const Entry& entry = entries_[block];
-    if (entry.tables && entry.depth < end_depth) blocks_by_depth.emplace_back(entry.depth, block);
+  std::vector<std::pair<std::uint64_t, BandIndex>> bands_by_depth;
+  for (std::size_t page = 0; page < pages_.size(); ++page) {
+    const std::scoped_lock lock(get_mutex(page));
+    for (std::size_t offset = 0; pages_[page] && offset < kPageSize; ++offset) {
+      const Entry& entry = (*pages_[page])[offset];
+      if (entry.tables && entry.depth < end_depth)
+        bands_by_depth.emplace_back(entry.depth, (page * kPageSize) + offset);
+    }
   }
-  std::ranges::sort(blocks_by_depth);
+  std::ranges::sort(bands_by_depth);
   std::uint64_t freed_bytes = 0;
-  for (const auto& [depth, block] : blocks_by_depth) {
+  for (const auto& [depth, band] : bands_by_depth) {
     if (freed_bytes >= byte_count) return;
-    const std::scoped_lock lock(get_mutex(block));
-    freed_bytes += std::exchange(entries_[block], {nullptr, {}, depth}).memory.get_byte_count();
+    const auto [lock, entry] = lock_entry(band);
+    freed_bytes += std::exchange(entry, {nullptr, {}, depth}).memory.get_byte_count();
   }
 }
 

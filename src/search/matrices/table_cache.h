@@ -12,21 +12,21 @@
 
 namespace neroli {
 
-// Keeps the tables of the blocks that a node has visited, for as long as nothing else needs their
-// memory. Thread-safe.
+// Keeps the tables of the bands that a node has visited, for as long as nothing else needs their
+// memory. Thread-safe. Its methods throw CorruptDataError for a band that does not exist.
 class TableCache {
  public:
   // `plan` must outlive the cache.
   TableCache(const MatrixPlan& plan, MemoryAccountant accountant);
 
   // Builds the tables unless they are cached. Throws RepresentationError.
-  std::shared_ptr<const BlockTables> get_tables(std::uint32_t block, std::uint64_t depth,
+  std::shared_ptr<const BlockTables> get_tables(std::uint64_t band, std::uint64_t depth,
                                                 BlockBuilder& builder);
   // Returns nullptr unless the tables are cached.
-  std::shared_ptr<const BlockTables> find_tables(std::uint32_t block, std::uint64_t depth);
-  // Builds the tables of a block that has never been visited, if memory is ample. They do not count
+  std::shared_ptr<const BlockTables> find_tables(std::uint64_t band, std::uint64_t depth);
+  // Builds the tables of a band that has never been visited, if memory is ample. They do not count
   // as idle before their first visit. Throws RepresentationError.
-  void prepare_tables(std::uint32_t block, BlockBuilder& builder);
+  void prepare_tables(std::uint64_t band, BlockBuilder& builder);
 
  private:
   static constexpr std::uint64_t kUnvisited = ~std::uint64_t{0} - 1;
@@ -37,10 +37,19 @@ class TableCache {
     std::uint64_t depth = kUnvisited;  // Of the last visit.
   };
 
-  std::mutex& get_mutex(std::uint32_t block) {
-    return mutexes_[block / 16 % mutexes_.size()].mutex;
-  }
-  std::shared_ptr<const BlockTables> add_tables(std::uint32_t block, BlockBuilder& builder);
+  // The entries of consecutive bands. A node visits few of the pages of a large plan.
+  static constexpr std::size_t kPageSize = 16;
+  using Page = std::array<Entry, kPageSize>;
+
+  // An entry, and the lock of its page.
+  struct LockedEntry {
+    std::unique_lock<std::mutex> lock;
+    Entry& entry;
+  };
+
+  std::mutex& get_mutex(std::size_t page) { return mutexes_[page % mutexes_.size()].mutex; }
+  LockedEntry lock_entry(std::uint64_t band);
+  std::shared_ptr<const BlockTables> add_tables(std::uint64_t band, BlockBuilder& builder);
   // Drops the tables of the earliest visits before `end_depth`, until `byte_count` bytes are free.
   void evict_tables(std::uint64_t byte_count, std::uint64_t end_depth);
 
@@ -50,7 +59,7 @@ class TableCache {
   std::array<AlignedMutex, 256> mutexes_;
   const MatrixPlan& plan_;
   MemoryAccountant accountant_;
-  std::vector<Entry> entries_;  // By block.
+  std::vector<std::unique_ptr<Page>> pages_;
   std::atomic<std::uint64_t> swept_depth_ = 0;
   MemoryAccountant::EvictorHandle evictor_;
 };

@@ -12,7 +12,7 @@
 namespace neroli {
 namespace {
 
-TEST(TableLimitTest, AdmitsOneLargeBlockAtATimeAndAnySmallOnes) {
+TEST(TableLimitTest, AdmitsOneLargeBandAtATimeAndAnySmallOnes) {
   constexpr std::size_t kMaxBytes = 3 << 20;
   const auto admit_in_thread = [](std::size_t byte_count) {
     return std::async(std::launch::async, [=] { TableLimit(kMaxBytes).admit_part(byte_count); });
@@ -26,7 +26,7 @@ TEST(TableLimitTest, AdmitsOneLargeBlockAtATimeAndAnySmallOnes) {
   large.get();
 }
 
-TEST(TableLimitTest, ChargesALargeBlockWhileItIsBuilt) {
+TEST(TableLimitTest, ChargesALargeBandWhileItIsBuilt) {
   std::size_t charged_bytes = 0;
   TableLimit limit(3 << 20, [&](std::size_t byte_count) { charged_bytes = byte_count; });
   limit.admit_part(1 << 10);
@@ -35,7 +35,7 @@ TEST(TableLimitTest, ChargesALargeBlockWhileItIsBuilt) {
   EXPECT_EQ(charged_bytes, 3 << 19);
 }
 
-TEST(TableLimitTest, BoundsTheSumOfThePartsAndReleasesThoseOfALargeBlock) {
+TEST(TableLimitTest, BoundsTheSumOfThePartsAndReleasesThoseOfALargeBand) {
   TableLimit limit(3 << 20);
   std::vector<int> values(100);
   limit.clear_values(values);
@@ -52,8 +52,9 @@ TEST(TableLimitTest, BoundsTheGoalMasks) {
   const auto write_all_masks = [&](std::size_t max_bytes) {
     std::array lines{LineSet(plan->board, plan->graph, kPrefixSide),
                      LineSet(plan->board, plan->graph, kSuffixSide)};
-    for (const MatrixBlock& block : plan->blocks) {
-      for (LineSet& side_lines : lines) side_lines.load_node(block.node);
+    for (BandIndex index = 0; index < plan->band_count; ++index) {
+      const MatrixBand band = plan->find_band(index);
+      for (const Side side : kSides) lines[side].load_strip(band.node, band.strips[side]);
       TableLimit limit(max_bytes);
       BlockTables tables;
       tables.words.assign(1, 0);

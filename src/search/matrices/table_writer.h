@@ -12,11 +12,11 @@
 
 namespace neroli {
 
-// Bounds the memory of one block's construction. A process builds only one large block at a time.
+// Bounds the memory of one band's construction. A process builds only one large band at a time.
 class TableLimit {
  public:
-  // A builder holds each part of a block's tables up to three times.
-  // `charge_bytes` receives that size as the parts of a large block grow.
+  // A builder holds each part of a band's tables up to three times.
+  // `charge_bytes` receives that size as the parts of a large band grow.
   explicit TableLimit(std::size_t max_builder_bytes,
                       std::function<void(std::size_t)> charge_bytes = nullptr)
       : max_part_bytes_(max_builder_bytes / 3), charge_bytes_(std::move(charge_bytes)) {}
@@ -28,27 +28,27 @@ class TableLimit {
   }
   // `byte_count` is the size of all parts and their copies.
   void admit_bytes(std::size_t byte_count) {
-    constexpr std::size_t kLargeBlockDivisor = 16;
-    static std::mutex large_block_mutex;
+    constexpr std::size_t kLargeBandDivisor = 16;
+    static std::mutex large_band_mutex;
     require_fit(byte_count, 3 * max_part_bytes_);
-    if (byte_count > 3 * max_part_bytes_ / kLargeBlockDivisor && !lock_)
-      lock_ = std::unique_lock(large_block_mutex);
+    if (byte_count > 3 * max_part_bytes_ / kLargeBandDivisor && !lock_)
+      lock_ = std::unique_lock(large_band_mutex);
     if (charge_bytes_ && lock_) charge_bytes_(byte_count);
   }
 
-  [[nodiscard]] bool is_large_block() const { return lock_.owns_lock(); }
+  [[nodiscard]] bool is_large_band() const { return lock_.owns_lock(); }
 
-  // Clears `values`. Only a small block leaves their memory to its further parts and to the next.
+  // Clears `values`. Only a small band leaves their memory to its further parts and to the next.
   template <typename Value>
   void clear_values(std::vector<Value>& values) const {
     values.clear();
-    if (is_large_block()) std::vector<Value>().swap(values);
+    if (is_large_band()) std::vector<Value>().swap(values);
   }
 
  private:
   static void require_fit(std::size_t byte_count, std::size_t max_bytes) {
     if (byte_count > max_bytes)
-      throw RepresentationError("bit matrices cannot hold the tables of one block at this --memory",
+      throw RepresentationError("bit matrices cannot hold the tables of one band at this --memory",
                                 RepresentationLimit::kMemory);
   }
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 
 #include "base/errors.h"
@@ -16,7 +15,7 @@ WordGraph::WordGraph(const ItemBoard& board, std::size_t max_node_count,
   node_indices_.reserve(nodes_.size());
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
-    node_indices_.emplace(std::pair(node.counts, node.cells), index);
+    node_indices_.emplace(suffixes_[index], index);
     if (node.level == levels_.size()) levels_.push_back({.first_node = index});
     ++levels_.back().node_count;
   }
@@ -32,30 +31,28 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
                                                            const ProgressHandler& report_progress) {
   constexpr NodeIndex kReportInterval = 1024;
   struct Prefix {
-    ItemCounts counts = 0;
-    CellSet cells = 0;
+    PackedSuffix suffix{};
     NodeIndex node = 0;
     std::uint8_t level = 0;
     bool has_suffix = false;
   };
   std::array<Word, kMaxItemCellCount> items_by_cell;
   for (ItemIndex index = 0; index != board.get_items().size(); ++index) {
-    items_by_cell[std::countr_zero(board.get_item(index).cells)].push_back(index);
+    items_by_cell[find_first_cell(board.get_item(index).cells)].push_back(index);
   }
-  std::vector<Prefix> prefixes{{board.get_all_counts(), board.get_all_cells()}};
+  std::vector<Prefix> prefixes{{pack_suffix({board.get_all_counts(), board.get_all_cells()})}};
   std::vector<Link> links;
   NodeMap next_level;
-  for (NodeIndex index = 0; prefixes[index].cells != 0; ++index) {
-    const Prefix prefix = prefixes[index];
-    if (prefix.level == prefixes.back().level) next_level.clear();
-    for (const ItemIndex item_index : items_by_cell[std::countr_zero(prefix.cells)]) {
+  for (NodeIndex index = 0; prefixes[index].suffix != PackedSuffix{}; ++index) {
+    const auto [counts, cells] = unpack_suffix(prefixes[index].suffix);
+    const std::uint8_t level = prefixes[index].level;
+    if (level == prefixes.back().level) next_level.clear();
+    for (const ItemIndex item_index : items_by_cell[find_first_cell(cells)]) {
       const Item& item = board.get_item(item_index);
-      if ((item.cells & ~prefix.cells) != 0 || (prefix.counts & item.count_field) == 0) continue;
-      const Prefix next{.counts = prefix.counts - item.count_unit,
-                        .cells = prefix.cells ^ item.cells,
-                        .level = static_cast<std::uint8_t>(prefix.level + 1)};
-      const auto [entry, is_new] =
-          next_level.try_emplace({next.counts, next.cells}, prefixes.size());
+      if ((item.cells & ~cells) != 0 || (counts & item.count_field) == 0) continue;
+      const Prefix next{.suffix = pack_suffix({counts - item.count_unit, cells ^ item.cells}),
+                        .level = static_cast<std::uint8_t>(level + 1)};
+      const auto [entry, is_new] = next_level.try_emplace(next.suffix, prefixes.size());
       if (is_new) prefixes.push_back(next);
       links.push_back({{index, entry->second}, item_index});
     }
@@ -77,10 +74,12 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
   std::erase_if(links,
                 [&](const Link& link) { return !prefixes[link.nodes[kSuffixSide]].has_suffix; });
   nodes_.reserve(std::ranges::count(prefixes, true, &Prefix::has_suffix));
+  suffixes_.reserve(nodes_.capacity());
   for (Prefix& prefix : prefixes) {
     prefix.node = nodes_.size();
-    if (prefix.has_suffix)
-      nodes_.push_back({.counts = prefix.counts, .cells = prefix.cells, .level = prefix.level});
+    if (!prefix.has_suffix) continue;
+    nodes_.push_back({.level = prefix.level});
+    suffixes_.push_back(prefix.suffix);
   }
   for (Link& link : links) {
     for (NodeIndex& node : link.nodes) node = prefixes[node].node;
@@ -119,7 +118,7 @@ void WordGraph::rank_paths(Side side) {
     }
     Level& level = levels_[node.level];
     level.path_counts[side] += totals[index];
-    level.max_path_count = std::max(level.max_path_count, totals[index]);
+    level.max_path_counts[side] = std::max(level.max_path_counts[side], totals[index]);
   }
 }
 

@@ -42,9 +42,15 @@ class WordGraph {
     std::uint8_t parity = 0;
   };
 
-  struct Node {
-    ItemCounts counts = 0;  // Of the suffix.
-    CellSet cells = 0;      // The same.
+  // What the suffixes of a node have in common.
+  struct Suffix {
+    ItemCounts counts = 0;
+    CellSet cells = 0;
+
+    auto operator<=>(const Suffix&) const = default;
+  };
+
+  struct alignas(32) Node {
     // By side. They wrap around only far from any level whose matrices fit in memory.
     std::array<ByParity, 2> path_counts{};
     std::array<std::uint32_t, 2> first_edges{};
@@ -74,8 +80,8 @@ class WordGraph {
   struct Level {
     NodeIndex first_node = 0;
     std::uint32_t node_count = 0;
-    std::array<double, 2> path_counts{};  // By side: the sum over the nodes.
-    double max_path_count = 0;            // Of one side of one node.
+    std::array<double, 2> path_counts{};      // By side: the sum over the nodes.
+    std::array<double, 2> max_path_counts{};  // By side: the maximum.
 
     [[nodiscard]] double count_lines() const { return path_counts[0] + path_counts[1]; }
   };
@@ -95,9 +101,10 @@ class WordGraph {
   [[nodiscard]] std::size_t count_visited_nodes() const { return visited_node_count_; }
   // Node 0 is the empty prefix.
   [[nodiscard]] const Node& get_node(NodeIndex node) const { return nodes_[node]; }
+  [[nodiscard]] Suffix get_suffix(NodeIndex node) const { return unpack_suffix(suffixes_[node]); }
   // Precondition: some word has such a suffix.
-  [[nodiscard]] NodeIndex find_node(ItemCounts counts, CellSet cells) const {
-    return node_indices_.at({counts, cells});
+  [[nodiscard]] NodeIndex find_node(const Suffix& suffix) const {
+    return node_indices_.at(pack_suffix(suffix));
   }
 
   // The edge whose item is nearest to the node is first.
@@ -115,18 +122,34 @@ class WordGraph {
                    Word& word) const;
 
  private:
-  using NodeMap = boost::unordered_flat_map<std::pair<ItemCounts, CellSet>, NodeIndex>;
+  // A Suffix without padding.
+  using PackedSuffix = std::array<std::uint64_t, 3>;
+  struct SuffixHash {
+    std::size_t operator()(const PackedSuffix& words) const {
+      return (words[0] * 0x9E3779B97F4A7C15) + words[1] + (words[2] * 0xC2B2AE3D27D4EB4F);
+    }
+  };
+  using NodeMap = boost::unordered_flat_map<PackedSuffix, NodeIndex, SuffixHash>;
   struct Link {
     std::array<NodeIndex, 2> nodes;  // By the side of the item that they are on.
     ItemIndex item;
   };
+
+  static PackedSuffix pack_suffix(const Suffix& suffix) {
+    return {suffix.counts, static_cast<std::uint64_t>(suffix.cells),
+            static_cast<std::uint64_t>(suffix.cells >> 64)};
+  }
+  static Suffix unpack_suffix(const PackedSuffix& words) {
+    return {words[0], words[1] | (CellSet{words[2]} << 64)};
+  }
 
   std::vector<Link> enumerate_prefixes(const ItemBoard& board, std::size_t max_node_count,
                                        const ProgressHandler& report_progress);
   void add_edges(const ItemBoard& board, const std::vector<Link>& links, Side side);
   void rank_paths(Side side);
 
-  std::vector<Node> nodes_;  // Ascending by level.
+  std::vector<Node> nodes_;             // Ascending by level.
+  std::vector<PackedSuffix> suffixes_;  // By node.
   std::array<std::vector<Edge>, 2> edges_;
   std::vector<Level> levels_;
   NodeMap node_indices_;
