@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "search/moves/board/board_batch_decoder.h"
 #include "search/moves/board/board_layout.h"
 #include "search/moves/board/weighted_generator.h"
 #include "search/moves/key_packing.h"
@@ -14,7 +15,7 @@ namespace neroli {
 namespace {
 
 template <typename Layout>
-class LayoutSpace : public PositionSpace {
+class LayoutSpace : public PositionSpace, public FastDecoderFactory {
  public:
   LayoutSpace(const Puzzle& puzzle, const RuleTable& rules, Layout layout)
       : layout_(std::move(layout)),
@@ -55,6 +56,13 @@ class LayoutSpace : public PositionSpace {
 
   [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
     return create_generator(layout_);
+  }
+
+  [[nodiscard]] std::unique_ptr<BatchDecoder> create_fast_decoder(
+      const DecoderRequest& request) const override {
+    if constexpr (requires { create_decoder(layout_, request); })
+      return create_decoder(layout_, request);
+    return nullptr;
   }
 
  private:

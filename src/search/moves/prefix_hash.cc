@@ -37,9 +37,7 @@ PrefixHash::PrefixHash(std::span<const int> bit_counts, int unhashed_bit_count)
 
 void PrefixHash::toggle_hash(std::span<KeyWord> key) const {
   for (std::size_t word = 0; word < segments_.size(); ++word) {
-    for (const auto& [first_bit, multiplier, shift] : segments_[word]) {
-      key.back() ^= (((key[word] >> first_bit) * multiplier) << 32) >> shift;
-    }
+    for (const Segment& segment : segments_[word]) key.back() ^= segment.hash_word(key[word]);
   }
 }
 

@@ -22,6 +22,10 @@ class PrefixHash {
     KeyWord first_bit = 0;
     KeyWord multiplier = 0;
     KeyWord shift = 0;
+
+    [[nodiscard]] KeyWord hash_word(KeyWord word) const {
+      return (((word >> first_bit) * multiplier) << 32) >> shift;
+    }
   };
 
   // For a one-word key.

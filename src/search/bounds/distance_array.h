@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "search/bounds/lower_bound.h"
+#include "search/keys/key_buffer.h"
+
+namespace neroli {
+
+// The goal distance of an abstract position that reaches no goal.
+inline constexpr std::uint8_t kNoDistance = 255;
+// Greater distances are stored as this one, which keeps them admissible and consistent.
+inline constexpr std::uint8_t kMaxDistance = 254;
+
+constexpr MoveBound convert_distance(std::uint8_t distance) {
+  return distance == kNoDistance ? kInfiniteBound : distance;
+}
+
+// Uninitialized bytes, on huge pages if there are many.
+class DistanceArray {
+ public:
+  explicit DistanceArray(std::size_t size) : size_(size) {
+    buffer_.reserve_words((size / sizeof(KeyWord)) + 1);
+  }
+
+  [[nodiscard]] std::span<std::uint8_t> get_bytes() const {
+    return {reinterpret_cast<std::uint8_t*>(buffer_.get_words().data()), size_};
+  }
+
+ private:
+  KeyBuffer buffer_;
+  std::size_t size_;
+};
+
+}  // namespace neroli
