@@ -126,11 +126,11 @@ runs was kept, so each part was measured by itself: on 8 cores for tests, once e
 | Fault scenarios on up to 5 nodes, record scenarios and known bugs | 21 | 66 |
 | 50 large scenarios, from a sample: a minute on 4 cores each | about 160 | about 210 |
 | Builds for `asan`, `tsan` and `fuzz` | 37, 19, 13 | |
-| Tests of `asan` and `tsan` (the figures above, not measured again) | 27, 42 | |
+| Tests of `asan`; of `tsan`, estimated from its earlier ratio to `asan` | 39, about 60 | |
 | `lint` | 44 | |
 | `bugs` | 14 | |
 
-The sum is under 16 minutes of 32 cores, so the time went into serial phases: 35 tests behind the port lock, 14 more for
+The sum is about 16 minutes of 32 cores, so the time went into serial phases: 35 tests behind the port lock, 14 more for
 Firefox, the clone test alone, five large scenarios at a time, and `wipes` after everything else. The failures had the
 opposite cause: four pipelines each sized themselves for half of the machine.
 
@@ -139,7 +139,7 @@ to three quarters of what they reserve, so everything that has no real timeout r
 
 | option | outcome |
 | --- | --- |
-| Separate cores for builds and lint | Not built: the reservations and the other work sum to about 600 of the 640 core minutes, before any tail. |
+| Separate cores for builds and lint | Not built: the reservations and the other work sum to about 630 of the 640 core minutes, before any tail. |
 | `nice` for the other work, as before | At 10 it keeps a tenth of a busy core, and the kernel does not treat that core as idle when a test's thread wakes. |
 | CTest's resource groups | Not built: they need a launcher and a generated file, and fail a test that asks for more cores than exist. |
 | Affinity in every run | CTest limits a reservation to `--parallel`, so a plain `ctest -R NAME` would put five nodes on one core. Only CI turns it on. |

@@ -122,7 +122,8 @@ add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --la
                    sliding-gate-step untuned-parking-8x10)
 
 # The longest scenarios start first.
-foreach(scenario IN ITEMS stall-worker stall-driver wipe-minorities)
+set_tests_properties(faults_large_random_auto PROPERTIES COST 300)
+foreach(scenario IN ITEMS slow-worker-link slow-driver-link wipe-minorities)
   set_tests_properties(faults_large_${scenario}_positions PROPERTIES COST 300)
 endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
