@@ -12,6 +12,7 @@ describes the current release.
 | [Bit matrices](bit-matrices.md) | How does a matrix apply the moves of both halves, and what does it gain? |
 | [Matrix choice](matrix-choice.md) | When does a search convert to bit matrices? |
 | [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
+| [Rule table](rule-table.md) | Where is a move defined? |
 | [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
 | [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |
 | [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
@@ -27,6 +28,7 @@ describes the current release.
 | [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
+| [Search phases](search-phases.md) | How does one engine run several kinds of search? |
 | [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
@@ -44,6 +46,8 @@ describes the current release.
 | [Replay](replay.md) | How does a failure cost only what it lost? |
 | [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
+| [Store notes](store-notes.md) | What shows that a store was not rolled back? |
+| [One data directory](one-data-directory.md) | Which store does a node start, and which process does a command signal? |
 
 ## Checks
 
@@ -59,7 +63,7 @@ describes the current release.
 
 | entry | question |
 | --- | --- |
-| [Ambiguous input](ambiguous-input.md) | What if a file has two readings? |
+| [Ambiguous input](ambiguous-input.md), [outer lines of a grid](outer-lines-of-a-grid.md) | What if a file has two readings? |
 | [Generation](generation.md), [analysis](analysis.md), [booklet](booklet.md) | How are packs made, checked and printed? |
 | [Forecast](forecast.md) | How large is a puzzle, and how long will it take? |
 | [Command line](command-line.md) | How does `solve` start a cluster, submit a pack and retry? |
@@ -67,7 +71,7 @@ describes the current release.
 
 ## Bugs
 
-Each `bugs/*.md` file records one bug of 0.4.0: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
+Each `bugs/*.md` file records one bug of 0.4.0 or 0.4.1: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
 its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts of one search could mix their positions.
 
 ## Figures of releases
