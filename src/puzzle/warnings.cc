@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "puzzle/cell_grid.h"
+#include "puzzle/goal_parity.h"
 #include "puzzle/position.h"
 #include "puzzle/scalar_generator.h"
 #include "puzzle/text.h"
@@ -74,6 +75,12 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
     }
   }
   add_empty_cell_warnings(puzzle, warnings);
+  if (is_goal_excluded_by_parity(puzzle)) {
+    warnings.push_back({.key = "goal",
+                        .message =
+                            "the parity of the tiles' permutation rules the goal out, so the "
+                            "puzzle is unsolvable; exchange two tiles to change it"});
+  }
   if (ScalarGenerator(puzzle).list_steps(get_start_position(puzzle)).empty()) {
     warnings.push_back({.key = "start", .message = "the start has no legal move"});
   }

@@ -735,7 +735,7 @@ TEST(AmbiguousGridTest, TakesNoRowOfWordsForATitle) {
 TEST(AmbiguousGridTest, WarnsOfTheAssumedGoalBelowASizeLine) {
   EXPECT_THAT(
       parse_puzzle_entries("3\n1 2 3\n0 8 4\n7 6 5", "tiles.txt")[0].parsed.value().warnings,
-      SizeIs(1));
+      SizeIs(2));  // The other says that parity rules this goal out.
 }
 
 TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
