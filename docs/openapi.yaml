@@ -44,6 +44,10 @@ paths:
           in: query
           description: Stop at the optimal solution. Needs a goal, and excludes `hardest_start`.
           schema: {type: boolean}
+        - name: method
+          in: query
+          description: With `solution_only`, any other value than `auto` forces that method, and implies `force`.
+          schema: {type: string, enum: [auto, exhaustive, bounded]}
         - name: max_seconds
           in: query
           description: The job fails after this much search time. 0 is no limit.
@@ -584,6 +588,7 @@ components:
         hardest_start: {type: boolean}
         analyze: {type: boolean}
         solution_only: {type: boolean}
+        method: {type: string, enum: [auto, exhaustive, bounded]}
         max_seconds: {type: number, minimum: 0, maximum: 1000000000}
         priority: {$ref: "#/components/schemas/Priority"}
         force: {type: boolean}
@@ -673,6 +678,7 @@ components:
         max_positions: {type: integer, format: int64}
         hardest_start_requested: {type: boolean}
         representation: {type: string, description: Only if the submission forced one.}
+        method: {type: string, description: Only if the submission forced one.}
         driver_id: {type: integer, description: The node that drives a queued or running job.}
         waiting_reason: {type: string, description: Why a queued job cannot proceed.}
         progress:
@@ -722,6 +728,18 @@ components:
           required: [optimal_moves, solution]
           properties:
             optimal_moves: {type: integer, format: int64}
+            solution: {type: array, items: {$ref: "#/components/schemas/Move"}}
+        lower_bound:
+          type: integer
+          format: int64
+          description: On a started job without a proven solution. No solution has fewer moves, and there may be none.
+        best_known_solution:
+          type: object
+          description: On a job without a proven solution, if one is known. It replays, but need not be optimal.
+          additionalProperties: false
+          required: [move_count, solution]
+          properties:
+            move_count: {type: integer, format: int64}
             solution: {type: array, items: {$ref: "#/components/schemas/Move"}}
         analyze: {type: boolean, description: Present if it was requested.}
         analysis:
@@ -801,6 +819,7 @@ components:
         elapsed_seconds: {type: number, format: double}
         positions_expanded: {type: integer, format: int64}
         representation: {type: string, enum: [positions, matrices, labels]}
+        method: {type: string, enum: [exhaustive, bounded], description: The search that proved the solution.}
         records_expanded: {type: integer, format: int64}
         successors_generated: {type: integer, format: int64}
         successors_sent: {type: integer, format: int64}

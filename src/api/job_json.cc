@@ -64,6 +64,7 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
   Json object{{"elapsed_seconds", elapsed_seconds},
               {"positions_expanded", statistics.positions_expanded},
               {"representation", get_representation_name(statistics.representation)},
+              {"method", get_method_name(statistics.method)},
               {"records_expanded", statistics.records_expanded},
               {"successors_generated", statistics.successors_generated},
               {"successors_sent", statistics.successors_sent},
@@ -92,6 +93,15 @@ Json encode_compact_result(const PuzzleResult& result) {
 void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution, Json& object) {
   object["unmoved_pieces"] = find_unmoved_pieces(puzzle, solution);
   object["card_notation"] = Json::array();
+}
+
+void add_solution_bounds(const SearchProgress& progress, Json& object) {
+  if (progress.lower_bound) object["lower_bound"] = *progress.lower_bound;
+  if (!progress.best_known_solution) return;
+  Json moves = Json::array();
+  for (const Move& move : *progress.best_known_solution) moves.push_back(encode_move(move));
+  object["best_known_solution"] = {{"move_count", progress.best_known_solution->size()},
+                                   {"solution", std::move(moves)}};
 }
 
 std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
@@ -150,6 +160,8 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
     object["representation"] = get_representation_name(job.options.representation);
   }
   if (job.options.solution_only) object["solution_only"] = true;
+  if (job.options.method != SearchMethod::kAuto)
+    object["method"] = get_method_name(job.options.method);
   if (job.options.max_seconds != 0) object["max_seconds"] = job.options.max_seconds;
   if (job.priority != JobPriority::kNormal) object["priority"] = get_priority_name(job.priority);
   if (job.driver_id) object["driver_id"] = *job.driver_id;
@@ -159,6 +171,8 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
     object["proven_solution"] = {{"optimal_moves", job.proven_solution->size()},
                                  {"solution", Json::array()}};
     add_solution_fields(puzzle, *job.proven_solution, object);
+  } else if (job.progress && !job.outcome) {
+    add_solution_bounds(*job.progress, object);
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {

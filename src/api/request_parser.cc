@@ -60,6 +60,7 @@ constexpr auto kJobParameters = std::to_array<ParameterType>({
     {"max_seconds", json::value_t::number_float},
     {"priority", json::value_t::string},
     {"representation", json::value_t::string},
+    {"method", json::value_t::string},
     {"tag", json::value_t::string},
 });
 // A single submission has these in its body and header.
@@ -213,6 +214,11 @@ RepresentationKind parse_representation(std::string_view name) {
   return parse_enum_name<RepresentationKind>("representation", kRepresentationNames, name);
 }
 
+SearchMethod parse_method(std::string_view name) {
+  if (name.empty()) return SearchMethod::kAuto;
+  return parse_enum_name<SearchMethod>("method", kSearchMethodNames, name);
+}
+
 JobOptions parse_job_options(Parameters values) {
   const JobOptions options{.max_positions = parse_count(values, "max_positions"),
                            .find_hardest_start = parse_flag(values, "hardest_start"),
@@ -220,7 +226,16 @@ JobOptions parse_job_options(Parameters values) {
                            .representation = parse_representation(values["representation"]),
                            .analyze = parse_flag(values, "analyze"),
                            .solution_only = parse_flag(values, "solution_only"),
-                           .max_seconds = parse_seconds(values, "max_seconds")};
+                           .max_seconds = parse_seconds(values, "max_seconds"),
+                           .method = parse_method(values["method"])};
+  if (options.method != SearchMethod::kAuto && !options.solution_only) {
+    reject_request("`method` needs `solution_only`, because only an exhaustive search counts");
+  }
+  if (options.method == SearchMethod::kBounded &&
+      options.representation > RepresentationKind::kPositions) {
+    reject_request(fmt::format("`method` bounded excludes `representation` {}; it stores positions",
+                               get_representation_name(options.representation)));
+  }
   if (options.solution_only && options.find_hardest_start) {
     reject_request("`solution_only` excludes `hardest_start`, which needs the whole search");
   }

@@ -83,6 +83,8 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");
   add_note("tag: ", "/tag");
   add_note("proven optimal moves: ", "/proven_solution/optimal_moves");
+  add_note("lower bound: ", "/lower_bound");
+  add_note("best known, unproven: ", "/best_known_solution/move_count");
   add_note("at depth ", "/progress/depth");
   add_note("", "/waiting_reason");
   add_note("", "/error");

@@ -63,6 +63,7 @@ struct Options {
   std::map<std::string, std::string> job_filter;  // Parameters of GET /v1/jobs.
   std::uint64_t max_positions = 0;
   std::string representation = "auto";
+  std::string method = "auto";
   bool finds_hardest_start = false;
   bool analyzes = false;
   bool is_solution_only = false;

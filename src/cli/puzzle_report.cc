@@ -161,6 +161,23 @@ std::string format_progress(const Json& progress) {
                             format_count(progress.at("positions_so_far")));
 }
 
+std::string format_solution_bounds(const Json& job) {
+  std::string text;
+  if (const std::uint64_t lower_bound = job.value("lower_bound", std::uint64_t{0}); lower_bound > 0)
+    text += format_field("Lower bound",
+                         fmt::format("no solution has fewer than {} moves", lower_bound));
+  if (!job.contains("best_known_solution")) return text;
+  std::vector<std::string> moves;
+  for (const Json& move : job.at("best_known_solution").at("solution")) {
+    moves.push_back(fmt::format("{}:{}", move.at("piece").get<std::string>(),
+                                move.at("path").get<std::string>()));
+  }
+  return text +
+         format_field("Best known solution",
+                      fmt::format("{} moves; not proven to be the shortest", moves.size())) +
+         "\nBest known moves (piece, steps)\n" + format_wrapped_words(moves);
+}
+
 std::string format_statistics(const Json& job) {
   if (job.value("from_stored_result", false)) {
     return "\nAnswered from a stored result; --force searches again.\n";
@@ -231,8 +248,8 @@ std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
   return text;
 }
 
-std::string format_proven_solution(const Json& job) {
-  if (!job.contains("proven_solution")) return "";
+std::string format_partial_answer(const Json& job) {
+  if (!job.contains("proven_solution")) return format_solution_bounds(job);
   const auto moves = job.at("card_notation").get<std::vector<std::string>>();
   return format_field("Optimal moves", fmt::format("{} (proven)", moves.size())) +
          (moves.empty() ? "" : format_moves(moves));
@@ -241,7 +258,7 @@ std::string format_proven_solution(const Json& job) {
 std::string format_job(const Puzzle& puzzle, const Json& job) {
   if (!job.contains("result")) {
     return format_field("State", escape_for_terminal(describe_job_state(job))) +
-           format_proven_solution(job);
+           format_partial_answer(job);
   }
   std::string text = format_result(puzzle, decode_result(job.at("result")));
   if (job.contains("hardest_start")) {
@@ -258,6 +275,12 @@ std::string describe_job_state(const Json& job) {
     if (job.contains(key)) details.push_back(job.at(key));
   }
   if (job.contains("progress")) details.push_back(format_progress(job.at("progress")));
+  if (job.contains("best_known_solution")) {
+    details.push_back(fmt::format("the optimum is {} to {} moves", job.value("lower_bound", 0),
+                                  job.at("best_known_solution").at("move_count").get<int>()));
+  } else if (job.value("lower_bound", 0) > 0) {
+    details.push_back(fmt::format("at least {} moves", job.value("lower_bound", 0)));
+  }
   return details.empty() ? state : fmt::format("{}: {}", state, fmt::join(details, "; "));
 }
 

@@ -18,8 +18,8 @@ std::string format_size_estimate(std::optional<double> position_count);
 // The figures, the histogram and the moves.
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result);
 
-// The proven_solution of a job, or "" if it has none.
-std::string format_proven_solution(const client::Json& job);
+// The proven_solution of a job, or else its lower_bound and best_known_solution, or "".
+std::string format_partial_answer(const client::Json& job);
 
 // The result, hardest start and statistics of a complete job; the state and the proven solution of
 // any other.

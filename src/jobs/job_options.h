@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "jobs/search_method.h"
 #include "puzzle/representation_kind.h"
 
 namespace neroli {
@@ -15,9 +16,10 @@ struct JobOptions {
   bool analyze = false;
   bool solution_only = false;  // The search ends at the first goal depth, and reports no counts.
   double max_seconds = 0;      // The job fails after this much search time. 0: no limit.
+  SearchMethod method = SearchMethod::kAuto;  // Any other needs solution_only.
 
   [[nodiscard]] bool needs_search() const {
-    return force || representation != RepresentationKind::kAuto;
+    return force || representation != RepresentationKind::kAuto || method != SearchMethod::kAuto;
   }
   bool operator==(const JobOptions&) const = default;
 };
@@ -34,6 +36,7 @@ void encode_options(const JobOptions& options, Message& message) {
   message.set_analyze(options.analyze);
   message.set_solution_only(options.solution_only);
   message.set_max_seconds(options.max_seconds);
+  message.set_method(static_cast<std::uint32_t>(options.method));
 }
 
 template <typename Message>
@@ -44,7 +47,8 @@ JobOptions decode_options(const Message& message) {
           .representation = static_cast<RepresentationKind>(message.representation()),
           .analyze = message.analyze(),
           .solution_only = message.solution_only(),
-          .max_seconds = message.max_seconds()};
+          .max_seconds = message.max_seconds(),
+          .method = static_cast<SearchMethod>(message.method())};
 }
 
 }  // namespace neroli

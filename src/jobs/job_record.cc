@@ -120,6 +120,8 @@ StoredRecord decode_metadata(const std::string& bytes) {
       kRepresentationNames.size()) {
     throw CorruptDataError("job record has an unknown representation");
   }
+  if (fields.method() >= kSearchMethodNames.size())
+    throw CorruptDataError(fmt::format("job record has unknown method={}", fields.method()));
   if (fields.priority() < -1 || fields.priority() > 1) {
     throw CorruptDataError(fmt::format("job record has unknown priority={}", fields.priority()));
   }
@@ -138,6 +140,8 @@ JobId compute_job_id(const JobSubmission& submission) {
   }
   if (options.analyze) named_options += "analyze=1,";
   if (options.solution_only) named_options += "solution_only=1,";
+  if (options.method != SearchMethod::kAuto)
+    named_options += fmt::format("method={},", get_method_name(options.method));
   if (options.max_seconds != 0)
     named_options += fmt::format("max_seconds={},", options.max_seconds);
   return compute_sha256(fmt::format("{}{:d},{:d},{:d},{}:{}{}", named_options,

@@ -50,6 +50,7 @@ DepthTiming decode_timing(const stored::DepthTiming& encoded) {
 void encode_statistics(const SearchStatistics& value, stored::Statistics& encoded) {
   NEROLI_STATISTICS_FIELDS(NEROLI_ENCODE_FIELD);
   encoded.set_representation(static_cast<std::uint32_t>(value.representation));
+  encoded.set_is_bounded(value.method == SearchMethod::kBounded);
   for (const DepthTiming& timing : value.timeline) encode_timing(timing, *encoded.add_timeline());
 }
 
@@ -61,6 +62,7 @@ SearchStatistics decode_statistics(const stored::Statistics& encoded) {
   } else {
     value.records_expanded = value.positions_expanded;
   }
+  if (encoded.is_bounded()) value.method = SearchMethod::kBounded;
   for (const auto& timing : encoded.timeline()) value.timeline.push_back(decode_timing(timing));
   return value;
 }
@@ -114,6 +116,25 @@ bool visit_moves(std::string_view solution, const std::function<void(stored::Mov
   return true;
 }
 
+std::string encode_solution(const std::vector<Move>& moves) {
+  std::string solution;
+  stored::Move encoded_move;
+  for (const Move& move : moves) {
+    encoded_move.set_piece(move.piece);
+    encoded_move.set_path(move.path);
+    append_move(encoded_move, solution);
+  }
+  return solution;
+}
+
+std::vector<Move> decode_solution(std::string_view solution, std::size_t expected_move_count) {
+  std::vector<Move> moves;
+  moves.reserve(std::min(expected_move_count, solution.size()));
+  visit_moves(solution,
+              [&](const stored::Move& move) { moves.push_back({move.piece(), move.path()}); });
+  return moves;
+}
+
 void encode_result(const PuzzleResult& result, stored::Result& encoded) {
   encoded.set_reachable_positions(result.reachable_positions);
   encoded.set_goal_positions(result.goal_positions);
@@ -121,14 +142,7 @@ void encode_result(const PuzzleResult& result, stored::Result& encoded) {
                                          result.depth_histogram.end());
   if (result.solvable) encoded.set_solvable(*result.solvable);
   if (result.optimal_moves) encoded.set_optimal_moves(*result.optimal_moves);
-  if (!result.solution) return;
-  std::string& solution = *encoded.mutable_solution();
-  stored::Move encoded_move;
-  for (const Move& move : *result.solution) {
-    encoded_move.set_piece(move.piece);
-    encoded_move.set_path(move.path);
-    append_move(encoded_move, solution);
-  }
+  if (result.solution) encoded.set_solution(encode_solution(*result.solution));
 }
 
 PuzzleResult decode_result(const stored::Result& encoded) {
@@ -138,11 +152,8 @@ PuzzleResult decode_result(const stored::Result& encoded) {
   result.depth_histogram.assign(encoded.depth_histogram().begin(), encoded.depth_histogram().end());
   if (encoded.has_solvable()) result.solvable = encoded.solvable();
   if (encoded.has_optimal_moves()) result.optimal_moves = encoded.optimal_moves();
-  if (!encoded.has_solution()) return result;
-  std::vector<Move>& solution = result.solution.emplace();
-  solution.reserve(std::min<std::size_t>(encoded.optimal_moves(), encoded.solution().size()));
-  visit_moves(encoded.solution(),
-              [&](const stored::Move& move) { solution.push_back({move.piece(), move.path()}); });
+  if (encoded.has_solution())
+    result.solution = decode_solution(encoded.solution(), encoded.optimal_moves());
   return result;
 }
 
@@ -171,6 +182,9 @@ void encode_progress(const SearchProgress& progress, stored::Progress& encoded) 
   encoded.mutable_distance_histogram()->Add(progress.distance_histogram.begin(),
                                             progress.distance_histogram.end());
   encoded.set_elapsed_seconds(progress.elapsed_seconds);
+  if (progress.lower_bound) encoded.set_lower_bound(*progress.lower_bound);
+  if (progress.best_known_solution)
+    encoded.set_best_known_solution(encode_solution(*progress.best_known_solution));
   if (progress.estimated_positions) encoded.set_estimated_positions(*progress.estimated_positions);
   if (progress.estimated_remaining_seconds) {
     encoded.set_estimated_remaining_seconds(*progress.estimated_remaining_seconds);
@@ -186,6 +200,9 @@ SearchProgress decode_progress(const stored::Progress& encoded) {
       .distance_histogram = {encoded.distance_histogram().begin(),
                              encoded.distance_histogram().end()},
       .elapsed_seconds = encoded.elapsed_seconds()};
+  if (encoded.has_lower_bound()) progress.lower_bound = encoded.lower_bound();
+  if (encoded.has_best_known_solution())
+    progress.best_known_solution = decode_solution(encoded.best_known_solution());
   if (encoded.has_estimated_positions())
     progress.estimated_positions = encoded.estimated_positions();
   if (encoded.has_estimated_remaining_seconds()) {

@@ -21,6 +21,10 @@ bool visit_moves(std::string_view solution, const std::function<void(stored::Mov
 void encode_result(const PuzzleResult& result, stored::Result& encoded);
 PuzzleResult decode_result(const stored::Result& encoded);
 
+// Convert between moves and a serialized stored::Solution.
+std::string encode_solution(const std::vector<Move>& moves);
+std::vector<Move> decode_solution(std::string_view solution, std::size_t expected_move_count = 0);
+
 void encode_progress(const SearchProgress& progress, stored::Progress& encoded);
 SearchProgress decode_progress(const stored::Progress& encoded);
 // Keeps `progress` in the record of a job that ends without a result, if it has counted a depth.

@@ -73,6 +73,18 @@ void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
                     "analysis must be present if and only if it is requested");
 }
 
+void validate_best_known_solution(const Puzzle& puzzle, const SearchProgress& progress) {
+  if (!progress.best_known_solution) return;
+  PuzzleResult result;
+  result.solvable = true;
+  result.optimal_moves = progress.best_known_solution->size();
+  result.solution = progress.best_known_solution;
+  require_condition(verify_result(puzzle, result).empty(),
+                    "best_known_solution does not solve the puzzle");
+  require_condition(progress.lower_bound <= result.optimal_moves,
+                    "best_known_solution has fewer moves than lower_bound");
+}
+
 bool is_valid_solution_record(const JobId& id, const stored::JobRecord& fields) {
   return fields.solved_job_id().size() == sizeof(JobId) &&
          id == compute_solution_record_id(decode_job_id(fields.solved_job_id())) &&
@@ -134,6 +146,7 @@ void validate_record(const StoredRecord& record) {
   const Job job = convert_to_job(record);
   const Puzzle puzzle = decode_job_puzzle(job);
   if (job.outcome) validate_outcome(puzzle, job.options, *job.outcome);
+  if (job.progress) validate_best_known_solution(puzzle, *job.progress);
 }
 
 Record parse_valid_record(std::string_view line) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "jobs/job_options.h"
@@ -39,6 +41,7 @@ struct SearchStatistics {
   std::uint64_t peak_node_memory_bytes = 0;
   double load_imbalance = 1;          // Busiest node's positions over the mean, weighted by work.
   std::vector<DepthTiming> timeline;  // Only depths that ran on several nodes; at most 1,000.
+  SearchMethod method = SearchMethod::kExhaustive;  // The one that has proven the solution.
 };
 
 struct SearchOutcome {
@@ -59,11 +62,24 @@ struct SearchProgress {
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
   double idle_seconds = 0;  // For which none of its tasks has run on this node.
+  std::optional<std::uint64_t> lower_bound = std::nullopt;  // No solution has fewer moves.
+  std::optional<std::vector<Move>> best_known_solution = std::nullopt;  // It need not be optimal.
+  bool is_bounded = false;  // The histogram does not grow now. Only the driver knows this.
+
+  // Keeps what a search that has started again knew before. Its own counts win once it has any.
+  void add_earlier_progress(const SearchProgress& earlier) {
+    if (depth_histogram.size() <= 1 && positions_so_far < earlier.positions_so_far) {
+      depth_histogram = earlier.depth_histogram;
+      distance_histogram = earlier.distance_histogram;
+      positions_so_far = earlier.positions_so_far;
+    }
+    lower_bound = std::max(lower_bound, earlier.lower_bound);
+    if (!best_known_solution) best_known_solution = earlier.best_known_solution;
+  }
 
   [[nodiscard]] bool is_behind(const SearchProgress& other) const {
-    return positions_so_far != other.positions_so_far
-               ? positions_so_far < other.positions_so_far
-               : distance_histogram.size() < other.distance_histogram.size();
+    return std::tuple(positions_so_far, distance_histogram.size(), lower_bound) <
+           std::tuple(other.positions_so_far, other.distance_histogram.size(), other.lower_bound);
   }
 };
 

@@ -76,6 +76,7 @@ class RepresentationCatalog {
   void set_member_capacity(std::uint64_t capacity_bytes) {
     member_capacity_bytes_ = capacity_bytes;
   }
+  [[nodiscard]] std::uint64_t get_member_capacity() const { return member_capacity_bytes_; }
   // With a share, the plan of forced matrices may bring the tables to twice their budget.
   void set_has_share(bool has_share) { has_share_ = has_share; }
   // Returns the least capacity with which a member can hold the tables so far. Never blocks.

@@ -101,10 +101,13 @@ std::size_t Clients::create_job() {
     submission.options.max_positions =
         random_.draw_element(std::array{count / 2, count - 1, count});
   }
-  submission.options.solution_only = puzzle.result.solvable.has_value() &&
-                                     !submission.options.find_hardest_start &&
-                                     random_.draw_boolean(0.1);
-  if (puzzle.is_lot && random_.draw_boolean(0.5)) {
+  submission.options.solution_only =
+      puzzle.result.solvable.has_value() && !submission.options.find_hardest_start &&
+      random_.draw_boolean(scenario_.has_bounded_searches ? 0.7 : 0.1);
+  if (scenario_.has_bounded_searches && submission.options.solution_only &&
+      random_.draw_boolean(0.7)) {
+    submission.options.method = SearchMethod::kBounded;
+  } else if (puzzle.is_lot && random_.draw_boolean(0.5)) {
     submission.options.representation = RepresentationKind::kLabels;
   }
   submission.priority =
@@ -113,6 +116,7 @@ std::size_t Clients::create_job() {
   spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
                submission.name, id, puzzle.result.reachable_positions,
                puzzle.result.depth_histogram.size(), submission.options.find_hardest_start);
+  cluster_.has_bounded_searches = scenario_.has_bounded_searches;
   if (submission.options.find_hardest_start && puzzle.hardest_start)
     cluster_.second_search_job_ids.insert(id);
   jobs_.push_back({&puzzle, std::move(submission), id, cluster_.simulator.get_time()});

@@ -43,6 +43,7 @@ class Cluster {
 
   std::string violation;
   std::set<std::string> second_search_job_ids;
+  bool has_bounded_searches = false;
   // The nodes that have lost records and are not known to have caught up.
   std::set<NodeId> stale_nodes;
   std::map<NodeId, Duration> record_loss_times;  // The last one of each node.

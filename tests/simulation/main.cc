@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/bounded_search_check.h"
 #include "tests/simulation/diverged_attempts.h"
 #include "tests/simulation/representation_check.h"
 #include "tests/simulation/seed_run.h"
@@ -69,6 +70,7 @@ int run_program(int argument_count, char** arguments) {
        {std::tuple("--lots", &check_random_lot, "lane labels"),
         std::tuple("--matrices", &check_random_matrices, "bit matrices"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
+        std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
         std::tuple("--wide", &check_random_wide_keys, "keys of several words")}) {
     app.add_flag_callback(
         flag, [&run_check, check] { run_check = check; },

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "jobs/job_record.h"
+#include "tests/simulation/bounded_search_check.h"
 
 namespace neroli::simulation {
 namespace {
@@ -47,8 +48,11 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
       outcome.hardest_start ==
           (job.submission.options.find_hardest_start ? job.puzzle->hardest_start : std::nullopt),
       "result: the hardest start of {} differs from the reference", job.submission.name);
-  cluster.expect_true(!exceeds_position_limit(job), "result: {} is complete beyond max_positions",
-                      job.submission.name);
+  // A bounded search has fewer positions up to the solution's depth than the puzzle.
+  const bool has_pruned =
+      job.submission.options.solution_only && outcome.statistics.method == SearchMethod::kBounded;
+  cluster.expect_true(has_pruned || !exceeds_position_limit(job),
+                      "result: {} is complete beyond max_positions", job.submission.name);
 }
 
 // Promise 5. Each attempt expands a position at most once per search.
@@ -64,8 +68,10 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   const std::uint64_t maximum = job.puzzle->result.reachable_positions *
                                 (cluster.second_search_job_ids.contains(source_id) ? 2 : 1) *
                                 (statistics.recoveries + 1);
+  // check_random_bounded_search counts the limits of a single job.
   cluster.expect_true(
-      statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
+      statistics.positions_expanded >= minimum &&
+          (cluster.has_bounded_searches || statistics.positions_expanded <= maximum),
       "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
       job.submission.name, statistics.positions_expanded, minimum, statistics.recoveries);
   cluster.expect_true(!is_fault_free || statistics.recoveries == 0,
@@ -79,6 +85,8 @@ void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgres
   cluster.expect_true(
       std::ranges::mismatch(histogram, job.puzzle->result.depth_histogram).in1 == histogram.end(),
       "progress: the histogram of {} is not a prefix of the reference's", job.submission.name);
+  const std::string violation = find_wrong_solution_bound(*job.puzzle, progress);
+  cluster.expect_true(violation.empty(), "progress: {}: {}", job.submission.name, violation);
 }
 
 // A proven solution is that of the result, and every later reply shows it.

@@ -37,24 +37,6 @@ std::string find_difference(const SearchOutcome& outcome, const SolvedPuzzle& ex
                      has_faults);
 }
 
-// Returns false if the search has stayed on one node.
-bool restart_members(Simulator& simulator) {
-  constexpr int kRestartCount = 3;
-  Random& random = simulator.get_random();
-  const auto count_frames = [&] {
-    return simulator.get_network().get_channel_traffic(Channel::kSearchData).message_count;
-  };
-  for (int count = 0; count < kRestartCount; ++count) {
-    const std::uint64_t frame_count = count_frames() + draw_log_uniform(random, 4, 400);
-    if (!simulator.run_until([&] { return count_frames() >= frame_count; }, 5s)) return count > 0;
-    const NodeId node_id = random.draw_integer(0, simulator.get_node_count() - 1);
-    simulator.crash_node(node_id);
-    simulator.get_disk(node_id).restore_snapshot({});
-    simulator.start_node(node_id);
-  }
-  return true;
-}
-
 // The job must complete with a limit of exactly the positions up to the solution's depth.
 std::string find_solution_only_difference(LargeJob& job, RepresentationKind kind,
                                           PuzzleResult expected) {
@@ -83,12 +65,31 @@ std::string find_solution_only_difference(LargeJob& job, RepresentationKind kind
 
 }  // namespace
 
+bool restart_members(Simulator& simulator) {
+  constexpr int kRestartCount = 3;
+  Random& random = simulator.get_random();
+  const auto count_frames = [&] {
+    return simulator.get_network().get_channel_traffic(Channel::kSearchData).message_count;
+  };
+  for (int count = 0; count < kRestartCount; ++count) {
+    const std::uint64_t frame_count = count_frames() + draw_log_uniform(random, 4, 400);
+    if (!simulator.run_until([&] { return count_frames() >= frame_count; }, 5s)) return count > 0;
+    const NodeId node_id = random.draw_integer(0, simulator.get_node_count() - 1);
+    simulator.crash_node(node_id);
+    simulator.get_disk(node_id).restore_snapshot({});
+    simulator.start_node(node_id);
+  }
+  return true;
+}
+
 RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKind kind,
                                          std::uint64_t seed) {
   const SolvedPuzzle expected = solve_puzzle("checked", puzzle);
   Scenario scenario = create_large_job_scenario(1 + (seed % 5), seed);
   scenario.options.max_thread_count = 2;
   scenario.tuning = draw_scenario(seed, scenario.options.node_count).tuning;
+  scenario.tuning.bounded_search_depth.reset();
+  scenario.tuning.min_probe_work = UINT32_MAX;
   LargeJob job(scenario, expected);
   // No lower bound of a representation may exceed the exact count.
   job.submit_job(0, {.max_positions = seed % 3 == 0 ? 0 : expected.result.reachable_positions,

@@ -5,6 +5,7 @@
 
 #include "puzzle/puzzle.h"
 #include "puzzle/representation_kind.h"
+#include "testing/simulation/simulator.h"
 
 namespace neroli::simulation {
 
@@ -12,6 +13,10 @@ struct RepresentationCheck {
   std::string error;       // Of a failed job, such as one whose representation cannot hold it.
   std::string difference;  // The first field that differs from the reference.
 };
+
+// Restarts up to three nodes without their position files, each after some search frames. Returns
+// false if the search has stayed on one node.
+bool restart_members(Simulator& simulator);
 
 // Solves `puzzle` and its hardest start on a simulated cluster. The seed draws the node count,
 // the task sizes, the balancing and the spilling. With an odd seed, nodes restart without their

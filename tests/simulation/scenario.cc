@@ -118,6 +118,13 @@ const char* get_fault_name(FaultKind kind) {
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
+void draw_bounded_tuning(Random& random, SearchTuning& tuning) {
+  tuning.initial_table_work = draw_log_uniform(random, 1000, 1'000'000);
+  tuning.min_probe_work = draw_log_uniform(random, 1, 1000);
+  tuning.bounded_search_depth.reset();
+  if (random.draw_boolean(0.8)) tuning.bounded_search_depth = draw_log_uniform(random, 1, 30) - 1;
+}
+
 Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count) {
   Random random(seed);
   Scenario scenario;
@@ -136,6 +143,11 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   options.work_duration.outlier_max = draw_log_uniform(random, 10ms, 200ms);
   scenario.tuning = draw_tuning(random);
   scenario.tuning.has_small_bands = seed % 7 < 4;
+  // A second generator leaves the other draws of a seed unchanged.
+  if (Random bounded_random(~seed); bounded_random.draw_boolean(0.15)) {
+    scenario.has_bounded_searches = true;
+    draw_bounded_tuning(bounded_random, scenario.tuning);
+  }
   scenario.client_count = random.draw_integer(1, 4);
   scenario.max_job_count = random.draw_integer(2, 8);
   scenario.workload_duration = draw_log_uniform(random, 2s, 30s);

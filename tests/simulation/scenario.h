@@ -66,6 +66,7 @@ struct Scenario {
   std::size_t max_job_count = 1;
   Duration workload_duration{};
   bool imports_conflicting_results = false;
+  bool has_bounded_searches = false;  // Jobs force them, or change to them.
 
   // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.
   std::vector<FaultKind> fault_kinds;
@@ -79,6 +80,8 @@ struct Scenario {
 
 // `node_count` replaces the drawn number of nodes.
 Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count);
+// Makes the exhaustive searches of small puzzles probe their bounds, or change to bounded ones.
+void draw_bounded_tuning(Random& random, SearchTuning& tuning);
 
 std::string format_scenario(const Scenario& scenario);
 

@@ -82,7 +82,7 @@ function seekPosition(count) {
 }
 
 // Shows the start of `puzzle`, with the goal that `solution` reaches. `captions` name its moves.
-export function loadReplay(puzzle, solution, captions) {
+export function loadReplay(puzzle, { solution, captions, heading }) {
   pauseReplay();
   board = new Board(puzzle, "Board");
   const position = new Position(puzzle);
@@ -91,7 +91,7 @@ export function loadReplay(puzzle, solution, captions) {
   if (goalIndex >= 0) board.showGoal(goalIndex);
   playedCount = 0;
   getElement("replay-board").replaceChildren(board.element);
-  getElement("replay-heading").textContent = moves.length > 0 ? "Optimal solution" : "Start";
+  getElement("replay-heading").textContent = moves.length > 0 ? heading : "Start";
   getElement("replay-controls").hidden = moves.length === 0;
   getElement("move-slider").max = moves.length;
   getElement("move-list").replaceChildren();

@@ -21,6 +21,7 @@ const REPORTED_OPTIONS = [
   "representation",
   "max_positions",
   "max_seconds",
+  "method",
   "priority",
   "solution_only",
   "tag",

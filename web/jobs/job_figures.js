@@ -16,6 +16,8 @@ const formatOptional = (value, format) => ((value ?? null) === null ? undefined 
 
 export const formatLabels = (labels) => labels.join(" ") || "none";
 
+const formatMoveCount = (count) => formatQuantity(count, "move");
+
 export const isActiveJob = (job) => job.state === "queued" || job.state === "running";
 
 // Returns {optimal_moves, solution} once they are certain, which can be before the job ends.
@@ -30,7 +32,7 @@ export function formatOptimalMoves(job, formatMoves = formatCount) {
 
 export function summarizeJob(job) {
   const parts = [
-    formatOptimalMoves(job, (count) => formatQuantity(count, "move")),
+    formatOptimalMoves(job, formatMoveCount),
     formatOptional(job.result?.reachable_positions, (count) => formatQuantity(count, "position")),
     !job.result && formatTime(job.submitted_at),
   ];
@@ -58,16 +60,21 @@ export function listResultFigures(job) {
   const { result, hardest_start: hardestStart } = job;
   return [
     ["Optimal moves", formatOptimalMoves(job)],
+    ["Lower bound", job.lower_bound ? `at least ${formatMoveCount(job.lower_bound)}` : undefined],
+    [
+      "Best known solution",
+      formatOptional(
+        job.best_known_solution?.move_count,
+        (count) => `${formatMoveCount(count)}, not proven shortest`,
+      ),
+    ],
     ["Reachable positions", formatOptional(result?.reachable_positions, formatCount)],
     ["Goal positions", formatOptional(result?.goal_positions, formatCount)],
     [
       "Greatest depth",
       formatOptional(result?.depth_histogram, ({ length }) => formatCount(length - 1)),
     ],
-    [
-      "Hardest start",
-      formatOptional(hardestStart?.optimal_moves, (count) => formatQuantity(count, "move")),
-    ],
+    ["Hardest start", formatOptional(hardestStart?.optimal_moves, formatMoveCount)],
   ];
 }
 
@@ -111,6 +118,7 @@ export function listJobDetails(job) {
   if (!statistics || job.from_stored_result) return details;
   return [
     ...details,
+    ["Method", statistics.method],
     ["Representation", statistics.representation],
     ["Search time", `${statistics.elapsed_seconds.toFixed(3)} s`],
     ["Sent between nodes", formatMebibytes(statistics.bytes_sent)],

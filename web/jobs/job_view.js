@@ -120,6 +120,17 @@ function showJob(job, puzzle) {
   });
 }
 
+// Returns the second argument of loadReplay.
+function describeReplay(job) {
+  if (!job.best_known_solution) {
+    const solution = getProvenSolution(job)?.solution ?? [];
+    return { solution, captions: job.card_notation, heading: "Optimal solution" };
+  }
+  const { solution } = job.best_known_solution;
+  const captions = solution.map(({ piece, path }) => `${piece}:${path}`);
+  return { solution, captions, heading: "Best known solution, not proven shortest" };
+}
+
 function resetView(jobId) {
   getElement("job-name").textContent = `Job ${jobId}`;
   getElement("job-link").href = `#/jobs/${jobId}`;
@@ -133,7 +144,7 @@ export function watchJob(signal, jobId) {
   signal.addEventListener("abort", pauseReplay);
   signal.addEventListener("abort", resetJobActions);
   let puzzle = null;
-  let replayedMoveCount = null;
+  let loadedReplayKey = null;
   let maxDepth = 0;
   let lastState = null;
   const update = async () => {
@@ -145,9 +156,10 @@ export function watchJob(signal, jobId) {
     maxDepth = Math.max(maxDepth, job.progress?.depth ?? 0);
     showProgress(job, maxDepth);
     // A proven solution never changes, so the end of the job does not interrupt its replay.
-    const solution = getProvenSolution(job)?.solution ?? [];
-    if (solution.length !== replayedMoveCount) loadReplay(puzzle, solution, job.card_notation);
-    replayedMoveCount = solution.length;
+    const replay = describeReplay(job);
+    const replayKey = `${replay.heading} ${replay.solution.length}`;
+    if (replayKey !== loadedReplayKey) loadReplay(puzzle, replay);
+    loadedReplayKey = replayKey;
     return !isActiveJob(job);
   };
   const showError = (error) => updateText(getElement("job-request-error"), error.message);

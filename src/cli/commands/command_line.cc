@@ -190,6 +190,10 @@ class CommandLineParser {
                       "Search with this representation, as a cross-check; implies --force")
           ->check(CLI::IsMember(
               std::vector<std::string>(kRepresentationNames.begin(), kRepresentationNames.end())));
+      app->add_option("--method", options_.method,
+                      "With --solution-only: use this method, as a cross-check; implies --force")
+          ->check(CLI::IsMember(
+              std::vector<std::string>(kSearchMethodNames.begin(), kSearchMethodNames.end())));
       add_count_option(*app, "--max-positions", options_.max_positions, 1,
                        std::numeric_limits<std::int64_t>::max(),
                        "Fail a job that has more positions");

@@ -66,7 +66,7 @@ ExitStatus run_jobs(const Options& options) {
 ExitStatus run_status(const Options& options) {
   const Json job = connect_to_cluster(options).get_job(options.job_id);
   print_job_state(job, options);
-  if (options.output_format == OutputFormat::kText) fmt::print("{}", format_proven_solution(job));
+  if (options.output_format == OutputFormat::kText) fmt::print("{}", format_partial_answer(job));
   return job.contains("result") ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
@@ -79,7 +79,7 @@ ExitStatus run_result(const Options& options) {
   const Json& job = reply.job;
   if (options.output_format == OutputFormat::kJson) fmt::print("{}", format_json_line(job));
   if (!job.contains("result")) {
-    if (options.output_format == OutputFormat::kText) fmt::print("{}", format_proven_solution(job));
+    if (options.output_format == OutputFormat::kText) fmt::print("{}", format_partial_answer(job));
     print_error(fmt::format("the job has no result ({}){}", describe_job_state(job),
                             reply.is_pending() ? "; pass --wait to wait for it" : ""));
     return ExitStatus::kFailure;

@@ -197,6 +197,7 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
          {"priority", options.priority},
          {"representation", options.representation},
          {"force", options.forces_search}});
+    if (options.method != "auto") submissions.back()["method"] = options.method;
     if (!options.tag.empty()) submissions.back()["tag"] = options.tag;
     entry_indices.push_back(index);
   }
@@ -233,7 +234,7 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
       clear_progress();
       print_notice(
           fmt::format("{}\nThe search continues for the counts; --solution-only stops here.\n",
-                      format_proven_solution(job)));
+                      format_partial_answer(job)));
     }
     show_progress(fmt::format(
         "{:.1f} s  {}{}  {}", elapsed.count(),

@@ -39,7 +39,8 @@ class OutcomePrinter {
       fmt::print("{}", table_.format_row(row));
     } else if (!reply.job.is_null() && table_.shows_id) {
       fmt::print("{}\n", row.at("id").get<std::string>());
-    } else if (row.contains("result") || row.contains("proven_solution")) {
+    } else if (row.contains("result") || row.contains("proven_solution") ||
+               row.contains("best_known_solution")) {
       const Puzzle& puzzle = entry.parsed->puzzle;
       fmt::print("{}{}", format_puzzle(puzzle), format_job(puzzle, row));
     }

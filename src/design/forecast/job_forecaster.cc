@@ -36,7 +36,7 @@ SearchProgress JobForecaster::get_progress() const {
     progress.estimated_positions = extrapolate_position_count(
         progress.depth_histogram, placement_count_ ? *placement_count_ : std::nullopt);
   }
-  if (!progress.estimated_positions) return progress;
+  if (!progress.estimated_positions || progress.is_bounded) return progress;
   const int search_count = request_.options.find_hardest_start ? 2 : 1;
   if (const auto end_seconds = estimate_end_seconds(search_count * *progress.estimated_positions)) {
     progress.estimated_remaining_seconds = std::max(0.0, *end_seconds - progress.elapsed_seconds);

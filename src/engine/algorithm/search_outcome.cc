@@ -6,6 +6,7 @@
 
 #include "engine/algorithm/search_phase.h"
 #include "engine/protocol/round_summary.h"
+#include "jobs/outcome_codec.h"
 #include "puzzle/labeled_moves.h"
 
 namespace neroli {
@@ -23,6 +24,8 @@ SearchStatistics build_statistics(const wire::SearchState& state) {
       kMaxPositionCount,
       add_position_counts(get_counter(kExpandedCounter), get_counter(kLateExpansionCounter)));
   statistics.representation = RepresentationChoice::decode_id(state.representation_id()).kind;
+  statistics.method =
+      state.has_bounded_solution() ? SearchMethod::kBounded : SearchMethod::kExhaustive;
   statistics.records_expanded = get_counter(kExpandedRecordCounter);
   statistics.successors_generated = get_counter(kSuccessorCounter);
   statistics.successors_sent = get_counter(kSentSuccessorCounter);
@@ -69,6 +72,13 @@ Duration get_reported_search_time(const wire::SearchState& state) {
 SearchProgress describe_progress(const wire::SearchState& state) {
   SearchProgress progress;
   get_search_phase(state).fill_progress(state, progress);
+  // Neither a bounded search nor the first steps of labels have a final count.
+  if (progress.depth_histogram.empty() && state.step() > 0) progress.depth_histogram = {1};
+  progress.lower_bound = state.lower_bound();
+  if (const std::string& solution = state.bound_progress().best_known_solution(); !solution.empty())
+    progress.best_known_solution = decode_solution(solution);
+  progress.is_bounded = state.phase().kind() == wire::PHASE_KIND_PLANNING ||
+                        state.phase().kind() == wire::PHASE_KIND_BOUNDED;
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = std::max(state.width(), 1U);
   progress.elapsed_seconds = std::chrono::duration<double>(get_reported_search_time(state)).count();

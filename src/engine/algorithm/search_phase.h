@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "engine/protocol/engine.pb.h"
 #include "jobs/search_outcome.h"
+#include "search/bounds/bound_catalog.h"
 #include "search/moves/position_space.h"
 
 namespace neroli {
@@ -16,7 +18,12 @@ struct StepOptions {
   bool is_depth_queried = true;
   bool collects_goals = false;
   bool ends_at_goal = false;
+  std::optional<BoundChoice> bound_choice = std::nullopt;
+  std::uint32_t move_limit = 0;
 };
+
+// The BoundCost::work of one position of a bounded search.
+inline constexpr std::uint64_t kBoundedPositionWork = 4;
 
 // The rules of one breadth-first search of a job: its seeds, what its steps compute, the depths
 // that it retains, when it stops, and what follows it.
@@ -71,10 +78,20 @@ class SearchPhase {
 // Returns the rules of state.phase.
 const SearchPhase& get_search_phase(const wire::SearchState& state);
 
-// Returns the phase with which a job with `options` begins.
-wire::Phase choose_first_phase(const stored::JobOptions& options);
+// Begins the phase with which a job with `options` starts.
+void begin_first_phase(wire::SearchState& state, const stored::JobOptions& options);
 
-// Makes the next round write the seeds of `phase`. That round resets state.depth.
+// Makes the next round write the seeds of `phase`. That round resets state.depth. Unless it reads
+// the previous phase's runs, this discards their counts and digests, and any trace layers that lead
+// to no goal.
 void begin_phase(wire::SearchState& state, const wire::Phase& phase);
+
+// Returns false if a round with `action` depends on no run, so that no replay goes back beyond it.
+bool reads_input(wire::RoundAction action);
+
+std::uint64_t count_phase_positions(const wire::SearchState& state);
+
+// Returns the final counts of the exhaustive search that has come farthest from the start.
+std::vector<std::uint64_t> list_exhaustive_counts(const wire::SearchState& state);
 
 }  // namespace neroli

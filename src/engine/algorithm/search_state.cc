@@ -39,7 +39,7 @@ void compare_digests(const wire::SearchState& state, RunRole role, const KeyDige
 }
 
 bool reads_role(wire::RoundAction action, RunRole role) {
-  if (action == wire::ROUND_ACTION_START) return false;
+  if (!reads_input(action)) return false;
   if (action == wire::ROUND_ACTION_START_AT_GOALS) return role == kGoalRole;
   return action != wire::ROUND_ACTION_SELECT_HARDEST || role == kOlderRole;
 }
@@ -68,6 +68,7 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
   state.set_output_bytes_per_key(get_counter(kOutputByteCounter) /
                                  std::max<std::uint64_t>(get_frontier_size(state), 1));
   state.set_depth(state.depth() + 1);
+  state.set_phase_work(state.phase_work() + get_frontier_size(state));
   return true;
 }
 
@@ -113,7 +114,7 @@ bool exceeds_position_limit(const wire::SearchState& state, const wire::RoundSum
   const std::optional<std::uint64_t> count =
       get_search_phase(state).count_limited_positions(state, last_depth);
   if (!count) return false;
-  return state.progress() > kMaxPositionCount ||
+  return count_phase_positions(state) > kMaxPositionCount ||
          add_position_counts(*count, summary.uncounted_position_count()) >
              get_position_limit(options.max_positions());
 }
@@ -123,9 +124,22 @@ void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
   state.set_min_capacity_bytes(summary.min_capacity_bytes());
 }
 
+// Returns true if the plan has begun another phase.
+bool apply_bound_plan(wire::SearchState& state, const wire::RoundSummary& summary) {
+  if (!summary.has_bound_plan()) return false;
+  const wire::BoundPlan& plan = summary.bound_plan();
+  *state.mutable_bound_progress() = plan.progress();
+  state.set_lower_bound(std::max(state.lower_bound(), plan.lower_bound()));
+  if (!plan.has_next_phase() || !state.goal_key().empty() || !state.pending_goal_key().empty())
+    return false;
+  begin_phase(state, plan.next_phase());
+  state.set_min_capacity_bytes(plan.min_capacity_bytes());
+  return true;
+}
+
 void finish_seeding(wire::SearchState& state, const wire::RoundSummary& summary) {
   if (state.action() == wire::ROUND_ACTION_START) {
-    apply_choice(state, summary);
+    if (!state.phase().has_tables()) apply_choice(state, summary);
   } else if (state.representation_id() == kWeightedPositions.encode_id()) {
     state.clear_representation_id();  // The collected goals are single positions.
   }
@@ -141,6 +155,8 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
   } else if (!has_next_depth || phase.has_reached_target(state)) {
     phase.end_phase(state);
+  } else if (apply_bound_plan(state, summary)) {
+    record_probe("engine.switch_to_bounded_search");
   } else if (summary.representation_id() != 0) {
     record_probe("engine.convert_representation");
     apply_choice(state, summary);
@@ -160,7 +176,7 @@ wire::SearchState create_initial_state(const wire::Invite& invite) {
   wire::SearchState state;
   state.set_job_digest(compute_job_digest(invite));
   state.set_attempt_id(invite.attempt_id());
-  begin_phase(state, choose_first_phase(invite.options()));
+  begin_first_phase(state, invite.options());
   branch_history(state, invite.attempt_id());
   return state;
 }
@@ -256,6 +272,8 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else if (summary.has_representation_error()) {
     *state.mutable_representation_error() = summary.representation_error();
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
+  } else if (state.action() == wire::ROUND_ACTION_PLAN) {
+    apply_bound_plan(state, summary);
   } else if (state.action() == get_search_phase(state).get_seed_action()) {
     finish_seeding(state, summary);
   } else if (state.action() == wire::ROUND_ACTION_SELECT_HARDEST) {

@@ -56,7 +56,7 @@ void JobDriver::stop_job() {
 
 SearchProgress JobDriver::get_progress() const {
   SearchProgress progress = describe_progress(state_);
-  if (progress.depth_histogram.empty()) progress = progress_before_restart_;
+  progress.add_earlier_progress(progress_before_restart_);
   progress.node_count = width_;
   const Duration round_time =
       std::max(search_time_.get_round_total(), get_reported_search_time(state_));

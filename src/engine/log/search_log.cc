@@ -255,6 +255,7 @@ bool SearchLog::read_state(const wire::SearchState& state) {
       state_.pending_checkpoint_step() == state.pending_checkpoint_step())
     return had_solution != solution_step_.has_value();
   *state_.mutable_step_spans() = state.step_spans();
+  state_.set_first_trace_step(state.first_trace_step());
   state_.set_checkpoint_step(state.checkpoint_step());
   state_.set_pending_checkpoint_step(state.pending_checkpoint_step());
   return true;
@@ -271,7 +272,8 @@ bool SearchLog::is_protected(const wire::EntryHeader& header) const {
   const auto needs_entry = [&](std::uint64_t checkpoint_step) {
     if (checkpoint_step == 0) return false;
     if (header.kind() == wire::ENTRY_KIND_TRACE)
-      return !solution_step_ || checkpoint_step < *solution_step_;
+      return header.step() >= state_.first_trace_step() &&
+             (!solution_step_ || checkpoint_step < *solution_step_);
     return header.is_checkpoint() && header.step() == checkpoint_step;
   };
   return (needs_entry(state_.checkpoint_step()) || needs_entry(state_.pending_checkpoint_step())) &&
@@ -318,7 +320,9 @@ void SearchLog::remove_obsolete_entries() {
     const std::uint64_t step = entry.header.step();
     if (is_output(entry))
       return is_full_ && step < std::min(state_.checkpoint_step(), durable_age.second);
-    if (!is_snapshot(entry) || is_protected(entry.header)) return false;
+    if (!is_snapshot(entry))
+      return step < state_.first_trace_step() && is_in_history(entry.header, state_);
+    if (is_protected(entry.header)) return false;
     const bool is_replaced =
         entry.header.is_checkpoint() &&
         step < std::max(state_.checkpoint_step(), state_.pending_checkpoint_step());

@@ -48,6 +48,10 @@ void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
   count.set_position_count(add_position_counts(count.position_count(), position_count));
 }
 
+std::uint64_t merge_pruned_lengths(std::uint64_t left, std::uint64_t right) {
+  return left == 0 || right == 0 ? left + right : std::min(left, right);
+}
+
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval,
                      std::uint32_t value) {
   list.add_firsts(interval.first);
@@ -85,6 +89,9 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
       std::max(summary.min_capacity_bytes(), later.min_capacity_bytes()));
   summary.set_thread_wait_microseconds(
       std::max(summary.thread_wait_microseconds(), later.thread_wait_microseconds()));
+  summary.set_min_pruned_length(
+      merge_pruned_lengths(summary.min_pruned_length(), later.min_pruned_length()));
+  if (later.has_bound_plan()) *summary.mutable_bound_plan() = later.bound_plan();
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (!summary.has_representation_error() && later.has_representation_error()) {
     *summary.mutable_representation_error() = later.representation_error();

@@ -56,6 +56,9 @@ std::uint64_t add_position_counts(std::uint64_t left, std::uint64_t right);
 void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
                      std::uint64_t position_count);
 
+// Returns the lesser value of min_pruned_length, where 0 stands for none.
+std::uint64_t merge_pruned_lengths(std::uint64_t left, std::uint64_t right);
+
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
 
 // Ignores zeros, which mean "not measured". Returns 1 if there is no other value.

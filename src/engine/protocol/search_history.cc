@@ -45,7 +45,7 @@ bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& sta
   return header.history_id() == get_history_id(state, header.step());
 }
 
-// Only a change of the action can change the phase or the representation.
+// Only a change of the action can change the representation, or a phase that has any runs.
 void record_step(wire::SearchState& state) {
   const auto& spans = state.step_spans();
   if (spans.empty() || spans.rbegin()->action() != state.action()) begin_step_span(state, 0);
@@ -57,10 +57,13 @@ void branch_history(wire::SearchState& state, std::uint64_t branch_id) {
 
 std::uint64_t compute_job_digest(const wire::Invite& invite) {
   const stored::JobOptions& options = invite.options();
-  const std::array<std::uint64_t, 5> fields{
+  const std::array<std::uint64_t, 6> fields{
       XXH3_64bits(invite.canonical_puzzle().data(), invite.canonical_puzzle().size()),
-      options.max_positions(), options.representation(), options.find_hardest_start() ? 1U : 0U,
-      options.solution_only() ? 1U : 0U};
+      options.max_positions(),
+      options.representation(),
+      options.find_hardest_start() ? 1U : 0U,
+      options.solution_only() ? 1U : 0U,
+      options.method()};
   return XXH3_64bits(fields.data(), sizeof(fields));
 }
 

@@ -61,6 +61,11 @@ struct SearchTuning {
   // The trace may always generate this many successors between two retained depths.
   std::uint64_t min_trace_successor_limit = std::uint64_t{1} << 27;
 
+  // An exhaustive search for a solution first probes the bounds after this many keys.
+  std::uint64_t min_probe_work = std::uint64_t{1} << 56;
+  // The first bounded search may have tables of this BoundCost::work.
+  std::uint64_t initial_table_work = 1'000'000;
+
   // A member acknowledges frames at this interval, unless its own frames have done so.
   Duration acknowledgement_interval = std::chrono::milliseconds(8);
   // The least time after which an unacknowledged frame is also sent through a third node.
@@ -92,6 +97,8 @@ struct SearchTuning {
   std::optional<std::uint64_t> conversion_depth;
   // Divides even the blocks of small bit matrices into bands.
   bool has_small_bands = false;
+  // Replaces the probes by a change to a bounded search at this depth.
+  std::optional<std::uint64_t> bounded_search_depth;
 };
 
 }  // namespace neroli

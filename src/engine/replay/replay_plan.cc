@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/log/entry_listing.h"
@@ -93,6 +94,7 @@ class ReplayPlanner {
         result_.checkpoint_step = step;
       if (trace_steps.contains(step)) plan_trace_handover(step, intervals);
       missing_input_ = choose_snapshots(intervals, planned);
+      if (!reads_input(find_step_span(state_, step).action())) missing_input_.clear();
       if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;
       *planned.mutable_intervals() = coder_.encode_next(intervals);
       *result_.plan.add_steps() = std::move(planned);

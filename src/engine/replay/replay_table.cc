@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
 namespace neroli {
@@ -99,6 +100,7 @@ std::shared_ptr<const PartitionMap> ReplayTable::build_own_map(const IntervalSet
 }
 
 IntervalSet ReplayTable::list_missing_input(std::size_t index) const {
+  if (!reads_input(find_step_span(state_, get_step(index).step()).action())) return {};
   std::vector<PrefixInterval> provided;
   for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
     std::ranges::copy(list_source_intervals(source), std::back_inserter(provided));

@@ -9,7 +9,8 @@ PreparedPuzzle::PreparedPuzzle(const std::string& canonical_puzzle,
                                const MemoryAccountant& table_budget)
     : puzzle(deserialize_puzzle(canonical_puzzle)),
       space(create_position_space(puzzle)),
-      catalog(puzzle, space, accountant, table_budget) {}
+      catalog(puzzle, space, accountant, table_budget),
+      bounds(puzzle, *space, accountant) {}
 
 std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& canonical_puzzle,
                                                             const MemoryAccountant& accountant) {

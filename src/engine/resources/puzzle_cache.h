@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include "search/bounds/bound_catalog.h"
 #include "search/representation_catalog.h"
 
 namespace neroli {
@@ -25,6 +26,7 @@ struct PreparedPuzzle {
   const Puzzle puzzle;
   const std::shared_ptr<const PositionSpace> space;
   RepresentationCatalog catalog;
+  BoundCatalog bounds;
 };
 
 // Lets all users of one puzzle on a node share its representations' tables. Thread-safe.

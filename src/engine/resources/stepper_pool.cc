@@ -28,11 +28,21 @@ StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
     : inventory_(std::move(inventory)),
       puzzle_(std::move(puzzle)),
       representation_id_(representation_id),
-      memory_(memory) {}
+      memory_(memory),
+      bound_work_(std::make_unique<SharedWork>()) {}
 
 StepperPool::~StepperPool() { clear_steppers(); }
 
+const LowerBound* StepperPool::load_bound(BoundChoice choice, const std::stop_token& stop_token) {
+  bound_work_->run_once(
+      [&](const ParallelContext& threads) { bound_ = puzzle_->bounds.get_bound(choice, threads); },
+      memory_.thread_count, stop_token);
+  return bound_.get();
+}
+
 void StepperPool::clear_steppers() {
+  bound_ = nullptr;
+  if (has_loaded_bound()) bound_work_ = std::make_unique<SharedWork>();
   const std::scoped_lock lock(inventory_->mutex);
   std::erase_if(inventory_->idle_entries, [this](const auto& entry) { return entry.pool == this; });
   charge_surplus_steppers();

@@ -10,6 +10,7 @@
 
 #include "engine/resources/memory_plan.h"
 #include "engine/resources/puzzle_cache.h"
+#include "search/bounds/shared_work.h"
 
 namespace neroli {
 
@@ -60,7 +61,15 @@ class StepperPool {
   void record_input_excess(std::uint64_t byte_count);
 
   StepOutput run_step(const StepInput& input);
-  // Destroys the steppers and releases their pin. Precondition: no run_step is in progress.
+
+  // Returns the bound of the pool's steps, or null if its level is too small. Concurrent callers
+  // build it together, and every call must have the same arguments. Throws like
+  // BoundCatalog::get_bound.
+  const LowerBound* load_bound(BoundChoice choice, const std::stop_token& stop_token);
+  [[nodiscard]] bool has_loaded_bound() const { return bound_work_->has_ended(); }
+
+  // Destroys the steppers, and releases their pin and their bound. Precondition: no run_step is in
+  // progress.
   void clear_steppers();
 
  private:
@@ -73,6 +82,8 @@ class StepperPool {
   std::shared_ptr<PreparedPuzzle> puzzle_;
   std::uint64_t representation_id_;
   MemoryPlan memory_;
+  std::unique_ptr<SharedWork> bound_work_;
+  std::shared_ptr<const LowerBound> bound_;
   // The inventory's mutex guards these.
   RepresentationCatalog::Pin pin_;  // From the first stepper on.
   std::uint64_t max_input_excess_bytes_ = 0;

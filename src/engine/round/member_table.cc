@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/bound_planner.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
@@ -49,12 +50,43 @@ MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slo
 
 void MemberTable::reset_table(wire::SearchState state, PartitionPlan partition_plan,
                               RunTable runs) {
-  const std::uint64_t representation_id = state_.representation_id();
+  const TableIdentity earlier_tables = identify_tables();
   state_ = std::move(state);
-  if (state_.representation_id() != representation_id) release_steppers();
+  release_replaced_tables(earlier_tables);
   partition_plan_ = std::move(partition_plan);
   runs_ = std::move(runs);
   admitted_runs_.clear();
+}
+
+MemberTable::TableIdentity MemberTable::identify_tables() const {
+  TableIdentity identity{state_.representation_id(), std::nullopt};
+  if (state_.phase().has_tables()) identity.second = decode_bound_choice(state_.phase().tables());
+  return identity;
+}
+
+void MemberTable::release_replaced_tables(const TableIdentity& earlier_tables) {
+  if (identify_tables() == earlier_tables) return;
+  release_steppers();
+  table_loads_ = nullptr;
+}
+
+bool MemberTable::may_build_bound() const {
+  return state_.action() == wire::ROUND_ACTION_PLAN ||
+         (state_.phase().has_tables() && !steppers_->has_loaded_bound()) ||
+         (state_.action() == wire::ROUND_ACTION_STEP && is_bound_probe_due(state_, *context_));
+}
+
+void MemberTable::plan_bound_tasks(RoundPlan& plan) const {
+  if (!may_build_bound()) return;
+  const std::size_t thread_count = context_->node.memory.thread_count;
+  const bool plans_phase =
+      state_.action() == wire::ROUND_ACTION_PLAN || !state_.phase().has_tables();
+  if (plans_phase && slot_ == 0) {
+    plan.tasks.assign(thread_count, PlanTask{std::make_shared<wire::SearchState>(state_),
+                                             std::make_shared<SharedWork>()});
+  } else if (state_.phase().has_tables()) {
+    plan.tasks.assign(thread_count, BoundTask{});
+  }
 }
 
 void MemberTable::release_steppers() {
@@ -76,7 +108,7 @@ bool MemberTable::is_single_task_round() const {
       std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
   const bool is_step =
       state_.action() == wire::ROUND_ACTION_STEP || state_.action() == wire::ROUND_ACTION_START;
-  return is_step && !state_.saves_snapshot() && !state_.is_replay() &&
+  return is_step && !may_build_bound() && !state_.saves_snapshot() && !state_.is_replay() &&
          state_.suspension() == wire::SUSPENSION_NONE && partition_plan_.grid.get_width() == 1 &&
          partition_plan_.target_shares.size() == 1 &&
          compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
@@ -96,9 +128,9 @@ bool MemberTable::is_short_round() const {
   const PositionSpace& space = *context_->space;
   const std::uint64_t key_count = get_digest(state_.expected_digests(), kAcceptedRole).count +
                                   get_digest(state_.expected_digests(), kCandidateRole).count;
-  return state_.representation_id() == 0 && key_count <= kMaxSuccessorWordCount /
-                                                             (space.get_max_move_count() + 1) /
-                                                             space.get_key_word_count();
+  return state_.representation_id() == 0 && !may_build_bound() &&
+         key_count <=
+             kMaxSuccessorWordCount / (space.get_max_move_count() + 1) / space.get_key_word_count();
 }
 
 std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
@@ -135,6 +167,10 @@ RoundPlan MemberTable::plan_round() {
   if (state_.suspension() == wire::SUSPENSION_BARRIER) return plan;
   const RunTable runs = std::exchange(runs_, {});
   plan_entries(plan, runs);
+  plan_bound_tasks(plan);
+  // The last step of a phase can have looked ahead.
+  if (!reads_input(state_.action()))
+    add_sums(*report_.mutable_counters(), std::exchange(lookahead_, Lookahead()).get_counters());
   const std::vector<PrefixInterval> intervals =
       list_owned_intervals(*partition_plan_.input_map, slot_);
   kept_intervals_ =
@@ -143,6 +179,7 @@ RoundPlan MemberTable::plan_round() {
     plan.tasks.emplace_back(TableLoadTask{});
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
+    if (may_build_bound()) load_ = 0;  // The round's time says nothing about the speed.
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
     add_goal_digests(runs, report_);
     plan_migration(plan, runs[kGoalRole], kCandidateRole,
@@ -151,9 +188,10 @@ RoundPlan MemberTable::plan_round() {
     for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
   } else if (state_.action() == wire::ROUND_ACTION_START) {
     if (partition_plan_.input_map->owners.front() == slot_) {
-      plan.tasks.emplace_back(
-          StartTask{static_cast<RepresentationKind>(state_.representation_kind()),
-                    get_machine_count(), state_.is_replay()});
+      const auto kind = state_.phase().has_tables()
+                            ? RepresentationKind::kPositions
+                            : static_cast<RepresentationKind>(state_.representation_kind());
+      plan.tasks.emplace_back(StartTask{kind, get_machine_count(), state_.is_replay()});
     }
   } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
     kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);
@@ -176,8 +214,8 @@ bool MemberTable::is_choice_due() const {
          get_search_phase(state_).allows_conversion() &&
          (state_.depth() == context_->node.tuning.conversion_depth ||
           context_->prepared->catalog.is_choice_due(
-              {histogram.data(), histogram.data() + histogram.size()}, state_.progress(),
-              get_machine_count()));
+              {histogram.data(), histogram.data() + histogram.size()},
+              count_phase_positions(state_), get_machine_count()));
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
@@ -440,10 +478,11 @@ void MemberTable::add_offers() {
 }
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
-  const std::uint64_t representation_id = state_.representation_id();
+  const TableIdentity earlier_tables = identify_tables();
   advance_state(state_, summary, partition_plan_.output_width, *context_);
   if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
-  if (state_.representation_id() != representation_id) release_steppers();
+  release_replaced_tables(earlier_tables);
+  if (!reads_input(state_.action())) runs_ = {};
   if (summary.written_digests_size() > 0) {
     state_.set_bytes_per_member(
         estimate_bytes_per_member(summary, partition_plan_.input_width, state_.table_load() > 0));

@@ -59,6 +59,15 @@ class MemberTable final : public RoundTable {
   void clear_steppers() { steppers_->clear_steppers(); }
 
  private:
+  // The representation ID and the bound that the steppers are for.
+  using TableIdentity = std::pair<std::uint64_t, std::optional<BoundChoice>>;
+
+  [[nodiscard]] TableIdentity identify_tables() const;
+  void release_replaced_tables(const TableIdentity& earlier_tables);
+  // Returns true if the round can take long on this member or the driver, whatever its input.
+  [[nodiscard]] bool may_build_bound() const;
+  // Precondition: `plan` has no tasks, so that these get all threads.
+  void plan_bound_tasks(RoundPlan& plan) const;
   [[nodiscard]] std::uint64_t get_task_key_count() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
   // Returns the number of machines that the search can spread to.

@@ -3,9 +3,11 @@
 #include <numeric>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "engine/algorithm/bound_planner.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/round_summary.h"
@@ -94,6 +96,8 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
       std::max(summary.unfinished_depth_count(), output.unfinished_depth_count));
   summary.set_uncounted_position_count(
       add_position_counts(summary.uncounted_position_count(), output.uncounted_position_count));
+  summary.set_min_pruned_length(
+      merge_pruned_lengths(summary.min_pruned_length(), output.min_pruned_length.value_or(0)));
   count_neighbors(*input.context->space, output.sample_keys, counters);
   if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
   for (const RunRole role : kRunRoles) {
@@ -266,6 +270,19 @@ void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& 
                             .partition_map = input.output_map.get(),
                             .prepares_tables = true,
                             .stop_token = input.context->stopper.get_token()});
+}
+
+void run_task(const RoundInput& input, const BoundTask& /*task*/, TaskResult& /*result*/) {
+  std::ignore = input.load_bound();
+}
+
+void run_task(const RoundInput& input, const PlanTask& task, TaskResult& result) {
+  const AttemptContext& context = *input.context;
+  task.work->run_once(
+      [&](const ParallelContext& threads) {
+        *result.summary.mutable_bound_plan() = plan_bounded_search(*task.state, context, threads);
+      },
+      context.node.memory.thread_count, context.stopper.get_token());
 }
 
 void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskResult& result) {

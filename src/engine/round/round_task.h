@@ -39,6 +39,11 @@ struct RoundInput {
   [[nodiscard]] const Representation& get_representation() const {
     return context->prepared->get_representation(representation_id, context->stopper.get_token());
   }
+  // Returns null without step_options.bound_choice. Can take long. Throws RepresentationError.
+  [[nodiscard]] const LowerBound* load_bound() const {
+    if (!step_options.bound_choice) return nullptr;
+    return steppers->load_bound(*step_options.bound_choice, context->stopper.get_token());
+  }
 };
 
 // Sends the keys of `runs` to their owners, who read them in `role`.
@@ -117,9 +122,16 @@ struct TableLoadTask {};
 struct PreparationTask {
   std::vector<PrefixInterval> intervals;
 };
+// Lends its thread to the construction of the round's bound.
+struct BoundTask {};
+// Reports the driver's BoundPlan. The round has one for each thread, and they share the work.
+struct PlanTask {
+  std::shared_ptr<const wire::SearchState> state;
+  std::shared_ptr<SharedWork> work;
+};
 using RoundTask =
     std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask, MigrationTask,
-                 SelectionTask, TransferTask, TableLoadTask, PreparationTask>;
+                 SelectionTask, TransferTask, TableLoadTask, PreparationTask, BoundTask, PlanTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

@@ -131,6 +131,9 @@ StepOutput run_stoppable_step(const RoundInput& input, StepInput step) {
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs) {
   enforce_position_limit(input, 0, {});
+  const LowerBound* const bound = input.load_bound();
+  if (input.step_options.bound_choice && bound == nullptr)
+    throw CorruptDataError("this node cannot reproduce the tables of the driver's bound");
   const std::shared_ptr<void> admission =
       input.steppers->admit_task(input.context->stopper.get_token());
   StepLoader loader(input, task);
@@ -146,6 +149,8 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.drain_runs = drain_runs;
   step.has_position_limit = input.position_limit != nullptr;
   step.ends_at_goal = input.step_options.ends_at_goal;
+  step.bound = bound;
+  step.move_limit = input.step_options.move_limit;
   StepOutput output = run_stoppable_step(input, std::move(step));
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;

@@ -17,6 +17,7 @@
 #include "search/keys/key_segments.h"
 #include "search/keys/key_sorter.h"
 #include "search/positions/block_plan.h"
+#include "search/positions/bound_filter.h"
 #include "search/positions/run_merge.h"
 #include "search/runs/run_writer.h"
 #include "search/runs/slice_reader.h"
@@ -104,6 +105,8 @@ class BlockStepper final : public DepthStepper {
     task.goal_writer.finish_runs();
     merge_dense_candidates(task);
     count_positions(task);
+    if (task.bound_filter)
+      task.output.min_pruned_length = task.bound_filter->get_min_pruned_length();
     if (input.collect_sample) sample_successors(task.output);
     return std::move(task.output);
   }
@@ -117,7 +120,20 @@ class BlockStepper final : public DepthStepper {
           accepted_writer(create_writer(key_word_count, output.runs[kAcceptedRole])),
           candidate_writer(create_writer(key_word_count, output.runs[kCandidateRole],
                                          compute_width(input.intervals))),
-          goal_writer(create_writer(key_word_count, output.runs[kGoalRole])) {}
+          goal_writer(create_writer(key_word_count, output.runs[kGoalRole])) {
+      if (input.bound != nullptr)
+        bound_filter.emplace(*input.bound, key_word_count, input.depth + 1, input.move_limit);
+    }
+
+    // A bound costs more than a sort, so it gets the successors last, without duplicates.
+    std::span<const KeyWord> prune_successors(std::span<KeyWord> keys) {
+      return bound_filter ? bound_filter->filter_keys(keys) : keys;
+    }
+
+    // Another parent generates an omitted successor, and an inconsistent bound can have pruned it.
+    [[nodiscard]] bool allows_omitted_successors() const {
+      return input.bound == nullptr || input.bound->is_consistent();
+    }
 
     RunWriter create_writer(std::size_t key_word_count, std::vector<OwnedRun>& runs,
                             KeyWord prefix_gap_limit = kMaxPrefix) const {
@@ -135,6 +151,7 @@ class BlockStepper final : public DepthStepper {
     RunWriter accepted_writer;
     RunWriter candidate_writer;
     RunWriter goal_writer;
+    std::optional<BoundFilter> bound_filter;
     // The runs of the output that drain_if_full has counted, and their size.
     std::size_t accepted_run_count = 0;
     std::size_t candidate_run_count = 0;
@@ -176,7 +193,8 @@ class BlockStepper final : public DepthStepper {
     }
     unloaded_segments_ = known_segments_;
     unloaded_previous_segments_.clear();
-    if (generator_->can_omit_successors() && !previous_.segments.empty())
+    if (generator_->can_omit_successors() && task.allows_omitted_successors() &&
+        !previous_.segments.empty())
       share_previous_depth(task);
     next_keys_.clear();
     goal_keys_.clear();
@@ -196,7 +214,7 @@ class BlockStepper final : public DepthStepper {
                       [&](auto keys) { add_parents(keys, task); });
     }
     if (batch_keys_.get_size() > 0) expand_batch(task);
-    task.accepted_writer.append_keys(find_new_successors());
+    task.accepted_writer.append_keys(task.prune_successors(find_new_successors()));
     record_goals(task);
   }
 
@@ -211,7 +229,8 @@ class BlockStepper final : public DepthStepper {
                              unloaded_segments_.begin() + std::ssize(previous_.segments));
   }
 
-  // For the rest of the task, `filter` has only keys that are known or already in the output.
+  // For the rest of the task, `filter` has only keys that are known, pruned or already in the
+  // output.
   void reset_filter(DuplicateFilter& filter, const KeySegments& segments,
                     const StepInput& input) const {
     std::size_t key_count = 1;
@@ -292,8 +311,8 @@ class BlockStepper final : public DepthStepper {
                                      known_segments_);
   }
 
-  void write_candidates(std::span<const KeyWord> keys, Task& task) const {
-    task.candidate_writer.append_keys(keys);
+  void write_candidates(std::span<KeyWord> keys, Task& task) const {
+    task.candidate_writer.append_keys(task.prune_successors(keys));
     task.candidate_writer.finish_runs();
     drain_if_full(task);
   }

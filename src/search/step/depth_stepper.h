@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "search/bounds/lower_bound.h"
 #include "search/runs/run.h"
 #include "search/runs/run_role.h"
 
@@ -42,6 +43,10 @@ struct StepInput {
   // The search ends with the depth of its first goal position, so that progress must not include
   // a position of a greater depth than the step's.
   bool ends_at_goal = false;
+  // If not null, the step drops each successor whose depth plus bound exceeds move_limit. Only
+  // unweighted single positions support it.
+  const LowerBound* bound = nullptr;
+  std::uint64_t move_limit = 0;
   std::stop_token stop_token = {};  // After a stop request, the caller discards the output.
 
   // For long work that has no progress to report.
@@ -71,6 +76,8 @@ struct StepOutput {
   // neither expanded nor pending records.
   std::uint64_t pending_record_count = 0;
   std::uint64_t successor_count = 0;
+  // The least depth plus finite bound of the dropped successors, which can include known positions.
+  std::optional<std::uint64_t> min_pruned_length;
 
   // Keys of the PositionSpace: the smallest goal position of the step's depth plus `goal_delay`,
   // which is the least that it has counted, and a few positions near its depth.

@@ -1,0 +1,274 @@
+#include "engine/algorithm/bound_planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/probe.h"
+#include "design/forecast/growth_model.h"
+#include "design/forecast/placement_count.h"
+#include "engine/algorithm/search_phase.h"
+
+namespace neroli {
+namespace {
+
+// Work is measured like BoundCost::work. journal/bounded-search.md has the measurements.
+
+// The limits are chosen so that each search costs about this many times the one before it.
+constexpr double kTargetGrowth = 3;
+// A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
+constexpr std::uint64_t kProbeTableDivisor = 8;
+// A job with counts first probes this much later, and with half of the work.
+constexpr std::uint64_t kFullJobProbeFactor = 32;
+// It does so only if its enumeration is expected to take this much work: about 14 CPU hours.
+constexpr double kMinFullJobWork = 1e12;
+// The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
+constexpr double kMinGain = 64;
+
+bool is_full_job(const wire::SearchState& state) {
+  return state.exhaustive_phase().kind() == wire::PHASE_KIND_ENUMERATION;
+}
+
+// Returns p such that the positions up to depth d are about proportional to d^p near the last
+// depth.
+double estimate_growth_exponent(std::span<const std::uint64_t> histogram) {
+  // An even distance hides the alternation of a bipartite puzzle.
+  const std::size_t distance = 2 * (1 + (histogram.size() / 16));
+  if (histogram.size() <= 2 * distance) return 0;
+  const auto get_log_ratio = [](std::uint64_t numerator, std::uint64_t denominator) {
+    return std::log(static_cast<double>(numerator) / static_cast<double>(denominator));
+  };
+  const auto earlier = histogram.first(histogram.size() - distance);
+  return get_log_ratio(std::reduce(histogram.begin(), histogram.end()),
+                       std::reduce(earlier.begin(), earlier.end())) /
+         get_log_ratio(histogram.size(), earlier.size());
+}
+
+class BoundPlanner {
+ public:
+  BoundPlanner(const wire::SearchState& state, const AttemptContext& context,
+               const ParallelContext& threads)
+      : state_(state), context_(context), threads_(threads), catalog_(context.prepared->bounds) {
+    progress_ = state.bound_progress();
+    plan_.set_lower_bound(state.lower_bound());
+  }
+
+  wire::BoundPlan create_plan() && {
+    state_.action() == wire::ROUND_ACTION_PLAN ? plan_next_phase() : probe_bounds();
+    return std::move(plan_);
+  }
+
+ private:
+  void plan_next_phase() {
+    std::optional<BoundChoice> loaded;
+    if (state_.phase().has_tables()) load_tables(loaded.emplace(get_phase_tables()));
+    const bool is_too_small = loaded && loaded->move_limit && !bound_;
+    const bool gives_up = progress_.has_max_search_work() &&
+                          progress_.best_known_solution().empty() &&
+                          (is_too_small || progress_.search_work() > progress_.max_search_work());
+    if (gives_up) record_probe("engine.abandon_bounded_search");
+    if (gives_up || plan_.lower_bound() >= kInfiniteBound - 1) progress_.set_is_disabled(true);
+    if (progress_.is_disabled()) {
+      *plan_.mutable_next_phase() = state_.exhaustive_phase();
+      return;
+    }
+    const std::uint64_t earned_work =
+        context_.node.tuning.initial_table_work + progress_.search_work() + predict_search_work();
+    // Level 0 would be nearly blind at a limit that other tables have raised so far.
+    const BoundChoice choice = choose_tables(
+        is_too_small ? std::max(earned_work, find_next_level_work().value_or(0)) : earned_work);
+    if (choice != loaded || !bound_) return set_next_phase(wire::PHASE_KIND_PLANNING, choice);
+    set_next_phase(wire::PHASE_KIND_BOUNDED, choice);
+    plan_.mutable_next_phase()->set_move_limit(choice.move_limit ? *choice.move_limit
+                                                                 : choose_move_limit());
+    std::uint64_t max_work = find_next_level_work().value_or(UINT64_MAX);
+    if (progress_.has_max_search_work() && progress_.best_known_solution().empty())
+      max_work = std::min(max_work, progress_.max_search_work());
+    progress_.set_max_phase_work(max_work);
+  }
+
+  void probe_bounds() {
+    const std::uint64_t work = state_.phase_work();
+    progress_.set_probed_work(work);
+    if (!context_.node.tuning.bounded_search_depth && !predict_bounded_gain()) return;
+    progress_.set_max_search_work(std::max(work / 4, context_.node.tuning.initial_table_work));
+    plan_.mutable_next_phase()->set_kind(wire::PHASE_KIND_PLANNING);
+  }
+
+  // Returns true if the exhaustive search should end.
+  bool predict_bounded_gain() {
+    const std::vector<std::uint64_t> histogram = list_exhaustive_counts(state_);
+    if (is_full_job(state_) && estimate_enumeration_work(histogram) < kMinFullJobWork) return false;
+    // Only the driver works on a probe, and not all of it runs in parallel.
+    constexpr std::size_t kUsefulThreadCount = 8;
+    const std::uint64_t work = state_.phase_work() / (is_full_job(state_) ? 2 : 1) /
+                               std::max(state_.width(), 1U) /
+                               std::max<std::size_t>(threads_.thread_count / kUsefulThreadCount, 1);
+    BoundChoice choice = choose_tables(work / kProbeTableDivisor);
+    load_tables(choice);
+    // A level's cost includes all limits that it can refute.
+    while (bound_ && choice.move_limit && *choice.move_limit < plan_.lower_bound() &&
+           !progress_.is_disabled()) {
+      choice.move_limit = plan_.lower_bound();
+      load_tables(choice);
+    }
+    if (!bound_ && !choice.move_limit) load_tables(choice = {progress_.level()});
+    if (!bound_ || progress_.is_disabled()) return false;
+    if (choice.move_limit) return true;
+    if (progress_.best_known_solution().empty()) return false;
+    // A search with limit L has about as many positions as a blind one to depth L - start_bound_.
+    const double move_count = progress_.best_known_move_count();
+    return std::pow(move_count / std::max(move_count - start_bound_, 1.0),
+                    estimate_growth_exponent(histogram)) >= kMinGain;
+  }
+
+  [[nodiscard]] double estimate_enumeration_work(std::span<const std::uint64_t> histogram) const {
+    constexpr std::size_t kPlacementStateBudget = 10'000;
+    const MemoryReservation memory =
+        context_.node.memory_accountant.charge_bytes(kEstimateMemoryBytes);
+    const std::optional<double> position_count = extrapolate_position_count(
+        histogram, count_placements(context_.puzzle, kPlacementStateBudget));
+    return position_count.value_or(INFINITY) * static_cast<double>(state_.phase_work()) /
+           static_cast<double>(count_phase_positions(state_) + 1);
+  }
+
+  [[nodiscard]] BoundChoice get_phase_tables() const {
+    return decode_bound_choice(state_.phase().tables());
+  }
+
+  // Sets bound_ and start_bound_, and records what the tables prove.
+  void load_tables(BoundChoice choice) {
+    bound_ = nullptr;
+    bound_ = catalog_.get_bound(choice, threads_);
+    progress_.set_next_level(std::max(progress_.next_level(), choice.level + 1));
+    if (!bound_) {
+      record_probe("engine.bound_level_too_small");
+      if (choice.move_limit) progress_.set_level(0);
+      return;
+    }
+    if (choice.level != progress_.level()) {
+      progress_.set_level(choice.level);
+      progress_.clear_beam_width();
+      progress_.clear_last_work();
+      progress_.clear_previous_work();
+    }
+    bound_->create_evaluator()->evaluate_keys(context_.space->get_start_key(), {&start_bound_, 1});
+    // Only an exhaustive search may show that the puzzle is unsolvable.
+    if (start_bound_ == kInfiniteBound) return progress_.set_is_disabled(true);
+    std::uint64_t lower_bound = start_bound_;
+    if (choice.move_limit)
+      lower_bound = start_bound_ > *choice.move_limit ? *choice.move_limit + 1 : 0;
+    plan_.set_lower_bound(std::max(plan_.lower_bound(), lower_bound));
+    if (plan_.lower_bound() >= kInfiniteBound - 1) progress_.set_is_disabled(true);
+  }
+
+  [[nodiscard]] std::uint64_t get_capacity_bytes() const {
+    const std::uint64_t capacity_bytes =
+        std::min(context_.node.memory_accountant.get_capacity_bytes(),
+                 context_.prepared->catalog.get_member_capacity());
+    // A probe runs beside an exhaustive search, and the node's admission does not know of it.
+    return state_.action() == wire::ROUND_ACTION_PLAN ? capacity_bytes : capacity_bytes / 4;
+  }
+
+  [[nodiscard]] bool is_within_limits(const BoundCost& cost) const {
+    const std::uint64_t max_positions = context_.invite.options().max_positions();
+    return cost.peak_byte_count <= get_capacity_bytes() / 2 &&
+           (max_positions == 0 || cost.work <= context_.node.tuning.initial_table_work ||
+            cost.work / kBoundedPositionWork <= max_positions);
+  }
+
+  // Returns the highest untried level that costs at most `max_work`, or else the current one.
+  [[nodiscard]] BoundChoice choose_tables(std::uint64_t max_work) const {
+    std::uint32_t best_level = progress_.level();
+    for (std::uint32_t level = progress_.next_level(); level < catalog_.get_level_count();
+         ++level) {
+      const BoundCost cost = catalog_.estimate_cost(level);
+      if (is_within_limits(cost) && cost.work <= max_work) best_level = level;
+    }
+    return catalog_.choose_tables(best_level, plan_.lower_bound());
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> find_next_level_work() const {
+    for (std::uint32_t level = progress_.next_level(); level < catalog_.get_level_count();
+         ++level) {
+      const BoundCost cost = catalog_.estimate_cost(level);
+      if (is_within_limits(cost)) return cost.work;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::uint64_t predict_search_work() const {
+    return static_cast<std::uint64_t>(kTargetGrowth * static_cast<double>(progress_.last_work()));
+  }
+
+  // A limit above the optimum only costs time, and the best known solution is within its own.
+  std::uint32_t choose_move_limit() {
+    if (progress_.previous_work() > 0 && progress_.last_work() > 0) {
+      constexpr double kMinGrowth = 1.01;
+      const double growth =
+          std::max(kMinGrowth, static_cast<double>(progress_.last_work()) /
+                                   static_cast<double>(progress_.previous_work()));
+      const double factor = std::min(2.0, std::log(kTargetGrowth) / std::log(growth));
+      progress_.set_limit_increment(
+          std::lround(factor * (progress_.last_limit() - progress_.previous_limit())));
+    }
+    const std::uint32_t increment = progress_.limit_increment();
+    const std::uint64_t limit =
+        std::max<std::uint64_t>(plan_.lower_bound(), progress_.last_limit() + increment);
+    const std::uint32_t max_limit = progress_.best_known_solution().empty()
+                                        ? kInfiniteBound - 1
+                                        : progress_.best_known_move_count();
+    return limit + (increment / 2) >= max_limit ? max_limit : limit;
+  }
+
+  void set_next_phase(wire::PhaseKind kind, BoundChoice choice) {
+    wire::Phase& phase = *plan_.mutable_next_phase();
+    phase.set_kind(kind);
+    phase.mutable_tables()->set_level(choice.level);
+    if (choice.move_limit) phase.mutable_tables()->set_move_limit(*choice.move_limit);
+    plan_.set_min_capacity_bytes(2 * catalog_.estimate_cost(choice.level).peak_byte_count);
+  }
+
+  const wire::SearchState& state_;
+  const AttemptContext& context_;
+  const ParallelContext& threads_;
+  BoundCatalog& catalog_;
+  wire::BoundPlan plan_;
+  wire::BoundProgress& progress_ = *plan_.mutable_progress();
+  std::shared_ptr<const LowerBound> bound_;  // From the last load_tables.
+  MoveBound start_bound_ = 0;
+};
+
+}  // namespace
+
+bool is_bound_probe_due(const wire::SearchState& state, const AttemptContext& context) {
+  const SearchTuning& tuning = context.node.tuning;
+  const std::uint64_t min_work =
+      std::max(tuning.min_probe_work * (is_full_job(state) ? kFullJobProbeFactor : 1),
+               2 * state.bound_progress().probed_work());
+  const bool is_due = tuning.bounded_search_depth ? state.depth() == *tuning.bounded_search_depth
+                                                  : state.phase_work() >= min_work;
+  return is_due && !state.is_replay() && !state.bound_progress().is_disabled() &&
+         state.phase().kind() == state.exhaustive_phase().kind() && !context.puzzle.goals.empty() &&
+         state.goal_key().empty() && state.pending_goal_key().empty() &&
+         static_cast<RepresentationKind>(state.representation_kind()) ==
+             RepresentationKind::kAuto &&
+         RepresentationChoice::decode_id(state.representation_id()).kind !=
+             RepresentationKind::kMatrices;
+}
+
+wire::BoundPlan plan_bounded_search(const wire::SearchState& state, const AttemptContext& context,
+                                    const ParallelContext& threads) {
+  return BoundPlanner(state, context, threads).create_plan();
+}
+
+BoundChoice decode_bound_choice(const wire::BoundTables& tables) {
+  if (!tables.has_move_limit()) return {tables.level()};
+  return {tables.level(), tables.move_limit()};
+}
+
+}  // namespace neroli

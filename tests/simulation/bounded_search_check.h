@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "jobs/search_outcome.h"
+#include "tests/simulation/puzzle_pool.h"
+#include "tests/simulation/representation_check.h"
+
+namespace neroli::simulation {
+
+// Returns the violation if `progress` rules out the optimum, or has a solution that does not
+// replay. Otherwise returns an empty string.
+std::string find_wrong_solution_bound(const SolvedPuzzle& puzzle, const SearchProgress& progress);
+
+// Compares a bounded search of a random puzzle with the reference, on a simulated cluster. The seed
+// draws the kind of puzzle, the tuning, whether the search is forced or replaces an exhaustive one,
+// and whether nodes restart without their position files.
+RepresentationCheck check_random_bounded_search(std::uint64_t seed);
+
+}  // namespace neroli::simulation
