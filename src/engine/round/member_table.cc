@@ -20,6 +20,18 @@ constexpr std::uint64_t kLoadPerKey = 3;
 // Returns the size of a LoadProfile that is to be cut into `part_count` parts.
 std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
 
+bool has_matrices(const wire::SearchState& state) {
+  return RepresentationChoice::decode_id(state.representation_id()).kind ==
+         RepresentationKind::kMatrices;
+}
+
+// A key's worth of packed matrices takes longer than a key of the other representations.
+std::uint64_t get_min_task_key_count(const wire::SearchState& state, const SearchTuning& tuning) {
+  constexpr std::uint64_t kMatrixKeyCost = 5;
+  return has_matrices(state) ? 1 + (tuning.min_task_key_count / kMatrixKeyCost)
+                             : tuning.min_task_key_count;
+}
+
 // No task reads the goal runs, so a missing one would otherwise go unnoticed.
 void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
   for (const auto& run : runs[kGoalRole]) {
@@ -32,7 +44,7 @@ std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::
                                         bool has_tables) {
   constexpr std::uint64_t kBytesPerSuccessor = 3;
   // These count several times: without a lookahead, every member waits while one relays.
-  constexpr std::uint64_t kBytesPerMatrixKey = 4 * kRecordBytesPerKey;
+  constexpr std::uint64_t kBytesPerMatrixKey = 7 * kRecordBytesPerKey;
   return get_sum(summary.counters(), kSentSuccessorCounter) *
          (has_tables ? kBytesPerMatrixKey : kBytesPerSuccessor) / width;
 }
@@ -105,7 +117,7 @@ std::uint64_t MemberTable::get_task_key_count() const {
 bool MemberTable::is_single_task_round() const {
   const NodeResources& node = context_->node;
   const std::uint64_t max_key_count =
-      std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
+      std::min(2 * get_min_task_key_count(state_, node.tuning), get_task_key_count());
   const bool is_step =
       state_.action() == wire::ROUND_ACTION_STEP || state_.action() == wire::ROUND_ACTION_START;
   return is_step && !may_build_bound() && !state_.saves_snapshot() && !state_.is_replay() &&
@@ -241,9 +253,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
   // Large ones would delay the routed runs for other members, and load too much of a spilled input.
   constexpr std::uint64_t kLargeTaskFactor = 3;
-  const bool has_large_tasks = RepresentationChoice::decode_id(state_.representation_id()).kind ==
-                                   RepresentationKind::kMatrices &&
-                               partition_plan_.grid.get_width() == 1 &&
+  const bool has_large_tasks = has_matrices(state_) && partition_plan_.grid.get_width() == 1 &&
                                context_->node.run_store->is_mostly_free();
   add_step_tasks(plan, runs, subtract_intervals(open_intervals, lookahead.list_intervals()),
                  get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1));
@@ -334,9 +344,9 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
   std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
   if (!is_single_task_round() && (node.memory.thread_count > 1 || load > max_load)) {
     const std::uint64_t part_count = load / max_load + 6 * node.memory.thread_count;
-    interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
-                                      intervals, node.memory.thread_count,
-                                      node.tuning.min_task_key_count * kLoadPerKey, max_load);
+    interval_lists = divide_intervals(
+        LoadProfile(weighted_runs, count_samples(part_count)), intervals, node.memory.thread_count,
+        get_min_task_key_count(state_, node.tuning) * kLoadPerKey, max_load);
   }
   for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
     plan.tasks.emplace_back(std::move(task));
@@ -430,7 +440,7 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
 }
 
 bool MemberTable::is_dominated_by_tables() const {
-  constexpr std::uint64_t kMinFrontierPercent = 50;
+  constexpr std::uint64_t kMinFrontierPercent = 30;
   return 100 * get_frontier_size(state_) < kMinFrontierPercent * get_table_load();
 }
 

@@ -99,6 +99,7 @@ BlockTables BlockBuilder::build_tables(BandIndex index) {
   // Offset 0 means that there is no table.
   tables_ = {.layout = band.get_layout(), .words = std::move(tables_.words)};
   tables_.words.assign(1, 0);
+  for (const Side side : kSides) tables_.line_counts[side] = band.strips[side].get_line_counts();
   constexpr std::size_t kBytesPerLine = 32;
   std::size_t line_bytes = 0;
   for (const LineStrip& strip : band.strips)

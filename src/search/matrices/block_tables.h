@@ -68,6 +68,8 @@ struct BlockTables {
   }
 
   MatrixLayout layout;
+  std::array<ByParity, 2>
+      line_counts{};  // By side. The lines of a record are checked against them.
   // By side and parity: an offset per line and one more, in 16-bit units, to the lines that one
   // move inside that side leads to. Moves into other bands are products instead.
   std::array<ByParity, 2> neighbors{};

@@ -219,17 +219,11 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
   }
 }
 
-void move_across_cut(const MatrixVisit& visit, const CompletedMatrix& matrix,
-                     MatrixScratch& scratch, SuccessorBuffer& successors) {
+void move_across_cut(const MatrixVisit& visit, MatrixScratch& scratch,
+                     SuccessorBuffer& successors) {
   for (const Side side : {kSuffixSide, kPrefixSide}) {
-    const ProductSet& set = visit.tables->get_array<ProductSet>(visit.tables->product_sets)[side];
-    apply_products(visit, set, side, scratch, successors);
-    std::uint32_t* const panels = scratch.panels.get_words();
-    for (const std::size_t header : RecordWords(PanelRecord(matrix.records[side]).headers)) {
-      visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        take_part(panels + (header / kHeaderUnit * kPanelWordCount) + offset);
-      });
-    }
+    const ProductSet& set = get_product_set(visit, side);
+    if (set.product_count > 0) apply_products(visit, set, side, scratch, successors);
   }
 }
 
@@ -247,9 +241,8 @@ HWY_EXPORT(get_target_shape);
 
 VectorShape get_vector_shape() { return HWY_DYNAMIC_DISPATCH(get_target_shape)(); }
 
-void send_crossings(const MatrixVisit& visit, const CompletedMatrix& matrix, MatrixScratch& scratch,
-                    SuccessorBuffer& successors) {
-  HWY_DYNAMIC_DISPATCH(move_across_cut)(visit, matrix, scratch, successors);
+void send_crossings(const MatrixVisit& visit, MatrixScratch& scratch, SuccessorBuffer& successors) {
+  HWY_DYNAMIC_DISPATCH(move_across_cut)(visit, scratch, successors);
 }
 
 }  // namespace neroli

@@ -20,30 +20,36 @@ namespace {
 
 // The panels of one pass stay in the first-level cache.
 constexpr std::size_t kPassPanelCount = 192;
-// A side with fewer words than this per 8 panels is transposed bit by bit.
-constexpr std::size_t kMinDenseWordCount = 2;
+// A side with fewer words than this per nonzero strip is transposed bit by bit.
+constexpr std::size_t kMinDenseWordCount = 32;
 
-// Overwrites a panel at end.word.
-std::uint64_t count_positions(PanelOutput first, PanelOutput end) {
-  std::fill_n(end.word, kPanelWordCount, 0);
-  std::uint64_t count = 0;
-  for (const std::uint32_t* word = first.word; word < end.word; word += kPanelWordCount) {
-    for (std::size_t index = 0; index < kPanelWordCount; index += 2)
-      count += hwy::PopCount(load_unaligned<std::uint64_t>(word + index));
-  }
-  return count;
+HWY_INLINE void check_line(std::size_t line, std::size_t line_count) {
+  if (line >= line_count) [[unlikely]]
+    throw CorruptDataError("a position is outside its matrix");
+}
+
+// `words` are the first ones of `array`. Overwrites a panel after them.
+std::uint64_t count_positions(RecordWords words, WordArray& array) {
+  std::fill_n(array.get_words() + words.size(), kPanelWordCount, 0);
+  Part counts = broadcast_word(0);
+  for (std::size_t index = 0; index < words.size(); index += kPartLaneCount)
+    counts = hn::Add(counts, hn::PopulationCount(load_part(&words[index])));
+  return hn::GetLane(hn::SumOfLanes(PartTag(), counts));
 }
 
 // Calls visitor(index, get_part) for each panel of `rows`. get_part(word offset) returns its goals.
 HWY_INLINE void visit_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
                                   const std::uint32_t* panels, const auto& visitor) {
   const PanelDivider divider(visit.layout.pitches[kPrefixSide]);
+  const std::uint32_t row_count =
+      visit.tables->line_counts[kPrefixSide][get_side_parity(visit.matrix, kPrefixSide)];
   const auto* const row_masks = visit.tables->get_array<TableOffset>(
       visit.tables->goal_masks[visit.matrix % kMatricesPerBand]);
   const auto* const band_masks = visit.tables->get_array<std::uint32_t>(0);
   for (const std::uint32_t header : RecordWords(rows.headers)) {
     const std::size_t index = header / kHeaderUnit;
     const auto [panel, row] = divider.split_index(index);
+    check_line(row, row_count);
     const std::uint32_t* const mask =
         band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
     visitor(index, [&](std::uint32_t offset) HWY_ATTR {
@@ -63,55 +69,182 @@ HWY_NOINLINE std::uint64_t count_goals(const MatrixVisit& visit, const PanelReco
   return hn::GetLane(hn::SumOfLanes(PartTag(), counts));
 }
 
+// Returns the indices from `first_index` to `end_index` that have a bit in `panel_bits`.
+HWY_NOINLINE RecordWords list_panels(const std::uint8_t* panel_bits, std::uint32_t first_index,
+                                     std::uint32_t end_index, WordArray& array) {
+  std::uint32_t* const indices = array.reserve_words(end_index);
+  std::uint32_t* end = indices;
+  for (std::uint32_t first = first_index; first < end_index; first += 64) {
+    std::uint64_t bits = load_unaligned<std::uint64_t>(panel_bits + (first / 8)) &
+                         (~std::uint64_t{0} >> (64 - std::min(end_index - first, 64U)));
+    if (bits == 0) continue;
+    Part part = hn::Add(hn::Iota(PartTag(), 0), broadcast_word(first));
+    for (std::uint32_t offset = 0; offset < 64; offset += kPartLaneCount, bits >>= kPartLaneCount) {
+      const std::uint32_t lane_bits = bits & ((1U << kPartLaneCount) - 1);
+      store_part(permute_selected<false>(part, lane_bits), end);
+      end += hwy::PopCount(lane_bits);
+      part = hn::Add(part, broadcast_word(kPartLaneCount));
+    }
+  }
+  return {indices, end};
+}
+
 // Most loops are over flat lists, without a data-dependent branch, so that cache misses overlap.
 class MatrixCompletion {
  public:
-  MatrixCompletion(const MatrixVisit& visit, MatrixScratch& scratch)
+  MatrixCompletion(MatrixVisit& visit, MatrixScratch& scratch)
       : visit_(visit),
         layout_(visit.layout),
         scratch_(scratch),
         area_(layout_.get_end_index(kSuffixSide)),
-        panels_(scratch.panels.reserve_words(std::size_t{area_} * kPanelWordCount)),
+        // A corrupt record can have bits beyond the end of a line, which are transposed too.
+        panels_(
+            scratch.panels.reserve_words(std::size_t{area_ + kPanelBitCount} * kPanelWordCount)),
         flags_(reinterpret_cast<std::uint8_t*>(scratch.panel_flags.reserve_words(area_ / 4))),
-        bits_(reinterpret_cast<std::uint8_t*>(scratch.panel_bits.reserve_words(area_ / 32))) {}
+        bits_(reinterpret_cast<std::uint8_t*>(
+            scratch.panel_bits.reserve_words((area_ + kPanelBitCount) / 32))) {}
 
   CompletedMatrix run_passes() {
+    transpose_parents();
+    std::size_t word_count = 0;
     for (const Side side : kSides) {
       for (const PanelRecord& record : visit_.parents[side]) move_lines(record, side);
     }
-    for (const PanelRecord& record : visit_.candidates) add_candidates(record);
-    take_flags();
-    std::size_t word_count = 0;
     for (const PanelRecord& record : visit_.parents[kSuffixSide])
-      word_count += 2 * record.count_words();
-    for (const PanelRecord& record : visit_.candidates) word_count += record.count_words() / 2;
-    transpose_side<kSuffixSide>(word_count);
-    for (const PanelRecord& record : visit_.known) remove_known(record);
+      word_count += 2 * record.words.size();
+    for (const std::string_view payload : visit_.candidates) {
+      const PanelRecord record = scratch_.codec.unpack_record(payload, scratch_.rows, area_);
+      add_panels(record);
+      word_count += record.words.size() / 2;
+    }
+    take_flags();
+    transpose_side<kSuffixSide, true>(word_count);
+    for (const PanelRecord& record : visit_.previous) remove_known(record);
+    for (const std::string_view payload : visit_.older) {
+      remove_known(
+          scratch_.codec.unpack_record(payload, scratch_.rows, layout_.get_end_index(kPrefixSide)));
+    }
 
-    CompletedMatrix matrix;
-    if (!encode_side(kPrefixSide, matrix)) return matrix;
-    const PanelRecord rows(matrix.records[kPrefixSide]);
-    if (visit_.tables->goal_masks[0] != 0) matrix.goal_count = count_goals(visit_, rows, panels_);
-    for (std::uint8_t* const flags = flags_; const std::uint32_t header : RecordWords(rows.headers))
+    CompletedMatrix matrix{.rows = encode_side<kPrefixSide>(scratch_.rows)};
+    if (matrix.rows.headers.empty()) return matrix;
+    matrix.position_count = count_positions(matrix.rows.words, scratch_.rows.words);
+    if (visit_.tables->goal_masks[0] != 0)
+      matrix.goal_count = count_goals(visit_, matrix.rows, panels_);
+    for (std::uint8_t* const flags = flags_;
+         const std::uint32_t header : RecordWords(matrix.rows.headers))
       flags[header / kHeaderUnit] = 0xFF;
     take_flags();
-    transpose_side<kPrefixSide>(matrix.position_count * 2 / 3);
-    encode_side(kSuffixSide, matrix);
+    if (get_product_set(visit_, kSuffixSide).product_count > 0)
+      transpose_side<kPrefixSide, false>(matrix.rows.words.size());
     return matrix;
   }
 
  private:
+  // Returns the neighbors of the parents' lines on `side`, or 0 if they have none.
+  [[nodiscard]] TableOffset get_neighbor_lists(Side side) const {
+    return visit_.tables
+        ->neighbors[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
+  }
+
+  // Replaces the rows in visit_.parents[kSuffixSide] with their columns, if those have a move.
+  void transpose_parents() {
+    std::vector<PanelRecord>& parents = visit_.parents[kSuffixSide];
+    if (get_neighbor_lists(kSuffixSide) == 0) parents.clear();
+    if (parents.empty()) return;
+    if (parents.size() == 1 && is_dense(parents[0].words.size(), count_strips(parents[0]))) {
+      parents = {transpose_record(parents[0])};
+      return;
+    }
+    for (const PanelRecord& record : parents) add_panels(record);
+    take_flags();
+    transpose_bits<kPrefixSide, true>();
+    parents = {encode_side<kSuffixSide>(scratch_.parent_columns)};
+  }
+
+  static bool is_dense(std::size_t word_count, std::size_t strip_count) {
+    return kCanTransposeSquares && word_count >= kMinDenseWordCount * strip_count;
+  }
+
+  // Returns about the number of nonzero strips of the ascending `record`.
+  static std::size_t count_strips(const PanelRecord& record) {
+    std::uint32_t count = 1;
+    for (std::size_t index = 1; index < record.headers.size(); ++index) {
+      count += static_cast<std::uint32_t>((record.headers[index] ^ record.headers[index - 1]) >=
+                                          kStripLineCount * kHeaderUnit);
+    }
+    return count;
+  }
+
+  // Returns the nonzero lines of a transposed square, whose lines start at `first_line` of `side`.
+  RecordWords list_square_lines(const SquareTransposer& square, Side side,
+                                std::uint32_t first_line) {
+    return list_panels(square.get_line_bits(), 0,
+                       std::min(layout_.pitches[side] - first_line, kPanelBitCount),
+                       scratch_.lists[0]);
+  }
+
+  // Returns the columns of the ascending `rows`.
+  HWY_NOINLINE PanelRecord transpose_record(const PanelRecord& rows) {
+    const std::uint32_t pitch = layout_.pitches[kPrefixSide];
+    const PanelDivider divider(pitch);
+    const PanelOutput first = scratch_.parent_columns.reserve_panels(
+        layout_.get_end_index(kSuffixSide) - layout_.get_end_index(kPrefixSide));
+    PanelOutput output = first;
+    const std::uint32_t* words = rows.words.data();
+    const std::uint32_t* header = rows.headers.data();
+    const std::uint32_t* const end = header + rows.headers.size();
+    for (std::uint32_t end_index = 0; header != end;) {
+      if (*header / kHeaderUnit < end_index)
+        throw CorruptDataError("the rows of a depth are not ascending");
+      const auto [panel, row] = divider.split_index(*header / kHeaderUnit);
+      const std::uint32_t first_row = row & -kPanelBitCount;
+      const std::uint32_t first_column = panel * kPanelBitCount;
+      SquareTransposer square(scratch_.strips, layout_.pitches[kSuffixSide] - first_column);
+      for (std::uint32_t strip = 0;
+           strip < kStripCount && first_row + (strip * kStripLineCount) < pitch; ++strip) {
+        const std::uint32_t first_index = (panel * pitch) + first_row + (strip * kStripLineCount);
+        end_index = std::min(first_index + kStripLineCount, (panel + 1) * pitch);
+        const std::uint32_t line_count = end_index - first_index;
+        const auto is_in_strip = [&] {
+          return header != end && (*header / kHeaderUnit) - first_index < line_count;
+        };
+        if (!is_in_strip()) continue;
+        std::uint32_t* const panels = square.get_strip(strip);
+        std::fill_n(panels, kStripLineCount * kPanelWordCount, 0);
+        std::uint32_t groups = 0;
+        do {
+          const std::uint32_t value = *header++;
+          const std::size_t line = (value / kHeaderUnit) - first_index;
+          groups |= 1U << (line / kGroupLineCount);
+          visit_parts([&](std::uint32_t offset) HWY_ATTR {
+            store_part(read_part(value, offset, words), panels + (line * kPanelWordCount) + offset);
+          });
+        } while (is_in_strip());
+        square.add_strip<false>(strip, panels, groups, scratch_.prefetches);
+      }
+      const std::uint32_t first_target =
+          layout_.get_panel_index(kSuffixSide, first_row / kPanelBitCount) + first_column;
+      const auto read_line = square.create_line_reader();
+      for (const std::uint32_t line : list_square_lines(square, kSuffixSide, first_column)) {
+        write_panel(first_target + line, output,
+                    [&](std::uint32_t offset) HWY_ATTR { return read_line(line, offset); });
+      }
+    }
+    return output.get_record(first);
+  }
+
   void move_lines(const PanelRecord& record, Side side) {
-    const TableOffset lists =
-        visit_.tables->neighbors[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
+    const TableOffset lists = get_neighbor_lists(side);
     if (lists == 0) return;
+    const std::uint32_t line_count =
+        visit_.tables->line_counts[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
     const PanelDivider divider(layout_.pitches[side]);
-    const std::uint32_t* words = record.words;
+    const std::uint32_t* words = record.words.data();
     for (RecordWords headers = record.headers; !headers.empty();) {
       const RecordWords pass = headers.first(std::min(headers.size(), kPassPanelCount));
       const RecordWords moves =
           list_moves(pass, words, visit_.tables->get_array<std::uint32_t>(lists), divider,
-                     layout_.get_panel_index(side, 0));
+                     layout_.get_panel_index(side, 0), line_count);
       apply_moves(moves);
       headers = headers.subspan(pass.size());
     }
@@ -121,7 +254,7 @@ class MatrixCompletion {
   // A move is the index of its target panel, plus 2^16 times the byte offset of its decoded source.
   HWY_NOINLINE RecordWords list_moves(RecordWords headers, const std::uint32_t*& record_words,
                                       const std::uint32_t* offsets, PanelDivider divider,
-                                      std::uint32_t first_index) {
+                                      std::uint32_t first_index, std::size_t line_count) {
     constexpr std::size_t kStepSize = 8;
     const hn::CappedTag<std::uint32_t, kStepSize> tag;
     std::uint32_t* const moves =
@@ -134,6 +267,7 @@ class MatrixCompletion {
     for (const std::uint32_t header : headers) {
       const std::uint32_t index = header / kHeaderUnit;
       const std::size_t line = divider.split_index(index - first_index)[1];
+      check_line(line, line_count);
       const std::uint16_t* const list = neighbors + offsets[line];
       const std::size_t size = offsets[line + 1] - offsets[line];
       const auto addend = hn::Set(tag, source + index - line);
@@ -180,20 +314,17 @@ class MatrixCompletion {
   }
 
   // Calls visit(index, word offset, part) for each part of the record's panels.
-  HWY_INLINE void visit_record(const PanelRecord& record, const auto& visit) const {
-    const std::size_t area = area_;
-    const std::uint32_t* words = record.words;
+  static HWY_INLINE void visit_record(const PanelRecord& record, const auto& visit) {
+    const std::uint32_t* words = record.words.data();
     for (const std::uint32_t header : RecordWords(record.headers)) {
       const std::size_t index = header / kHeaderUnit;
-      if (index >= area) [[unlikely]]
-        throw CorruptDataError("a panel is outside its matrix");
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
         visit(index, (index * kPanelWordCount) + offset, read_part(header, offset, words));
       });
     }
   }
 
-  HWY_NOINLINE void add_candidates(const PanelRecord& record) {
+  HWY_NOINLINE void add_panels(const PanelRecord& record) {
     visit_record(record, [panels = panels_, flags = flags_](std::size_t index, std::size_t offset,
                                                             Part part) HWY_ATTR {
       merge_part(part, panels + offset);
@@ -223,61 +354,74 @@ class MatrixCompletion {
     }
   }
 
-  // Returns the indices of the panels of `side` whose bits are set.
-  HWY_NOINLINE RecordWords list_panels(Side side) {
-    const std::uint32_t end_index = layout_.get_end_index(side);
-    std::uint32_t* const indices = scratch_.lists[0].reserve_words(end_index);
-    const std::uint8_t* const panel_bits = bits_;
-    std::uint32_t* end = indices;
-    for (std::uint32_t first = layout_.get_panel_index(side, 0); first < end_index; first += 64) {
-      std::uint64_t bits = load_unaligned<std::uint64_t>(panel_bits + (first / 8)) &
-                           (~std::uint64_t{0} >> (64 - std::min(end_index - first, 64U)));
-      if (bits == 0) continue;
-      Part part = hn::Add(hn::Iota(PartTag(), 0), broadcast_word(first));
-      for (std::uint32_t offset = 0; offset < 64;
-           offset += kPartLaneCount, bits >>= kPartLaneCount) {
-        const std::uint32_t lane_bits = bits & ((1U << kPartLaneCount) - 1);
-        store_part(permute_selected<false>(part, lane_bits), end);
-        end += hwy::PopCount(lane_bits);
-        part = hn::Add(part, broadcast_word(kPartLaneCount));
-      }
-    }
-    return {indices, end};
+  RecordWords list_side_panels(Side side) {
+    return list_panels(bits_, layout_.get_panel_index(side, 0), layout_.get_end_index(side),
+                       scratch_.lists[0]);
   }
 
-  // Moves the columns to the rows, or copies the rows to the columns. kSide has about `word_count`
+  // Moves kSide to the other side, or without kClearsSource copies it. It has about `word_count`
   // nonzero words.
-  template <Side kSide>
+  template <Side kSide, bool kClearsSource>
   void transpose_side(std::size_t word_count) {
     constexpr Side kOtherSide = get_other_side(kSide);
-    const std::size_t group_count =
-        std::count_if(bits_ + (layout_.get_panel_index(kSide, 0) / 8),
-                      bits_ + (layout_.get_end_index(kSide) / 8), std::identity());
-    if (word_count < kMinDenseWordCount * group_count) {
-      transpose_bits<kSide>();
+    std::uint32_t strip_count = 0;
+    for (std::uint32_t index = layout_.get_panel_index(kSide, 0);
+         index < layout_.get_end_index(kSide); index += kStripLineCount) {
+      const auto bits = load_unaligned<std::array<std::uint64_t, 2>>(bits_ + (index / 8));
+      strip_count += static_cast<std::uint32_t>((bits[0] | bits[1]) != 0);
+    }
+    if (!is_dense(word_count, strip_count)) {
+      transpose_bits<kSide, kClearsSource>();
       return;
     }
-    const auto get_square = [&](Side side, std::uint32_t panel, std::uint32_t other_panel) {
-      const std::size_t index =
-          layout_.get_panel_index(side, panel) + (other_panel * kPanelBitCount);
-      return PanelSquare{
-          panels_ + (index * kPanelWordCount), bits_ + (index / 8),
-          std::min(layout_.pitches[side] - (other_panel * kPanelBitCount), kPanelBitCount) / 8};
-    };
-    std::uint32_t* const tiles = scratch_.tiles.reserve_words(kAllTilesWordCount);
     for (std::uint32_t panel = 0; panel < layout_.count_panels(kSide); ++panel) {
-      for (std::uint32_t other = 0; other < layout_.count_panels(kOtherSide); ++other) {
-        transpose_square<kSide == kSuffixSide>(get_square(kSide, panel, other),
-                                               get_square(kOtherSide, other, panel), tiles,
-                                               scratch_.prefetches);
-      }
+      for (std::uint32_t other = 0; other < layout_.count_panels(kOtherSide); ++other)
+        transpose_square<kSide, kClearsSource>(panel, other);
     }
   }
 
-  template <Side kSide>
+  // Transposes one panel of the lines of kSide that are in panel `other_panel` of the other side.
+  // Without kClearsSource, the target must be zero.
+  template <Side kSide, bool kClearsSource>
+  HWY_NOINLINE void transpose_square(std::uint32_t panel, std::uint32_t other_panel) {
+    constexpr Side kOtherSide = get_other_side(kSide);
+    const std::uint32_t first_line = other_panel * kPanelBitCount;
+    const std::size_t first_index = layout_.get_panel_index(kSide, panel) + first_line;
+    const std::uint64_t groups =
+        find_nonzero_bytes(bits_ + (first_index / 8)) &
+        (~std::uint64_t{0} >>
+         (64 - (std::min(layout_.pitches[kSide] - first_line, kPanelBitCount) / kGroupLineCount)));
+    if (groups == 0) return;
+    const std::uint32_t first_target = panel * kPanelBitCount;
+    SquareTransposer square(scratch_.strips, layout_.pitches[kOtherSide] - first_target);
+    for (std::size_t strip = 0; strip < kStripCount; ++strip) {
+      if (const std::uint16_t strip_groups = groups >> (strip * kStripGroupCount)) {
+        square.add_strip<kClearsSource>(
+            strip, panels_ + ((first_index + (strip * kStripLineCount)) * kPanelWordCount),
+            strip_groups, scratch_.prefetches);
+      }
+    }
+    const std::size_t target_index =
+        layout_.get_panel_index(kOtherSide, other_panel) + first_target;
+    std::uint32_t* const targets = panels_ + (target_index * kPanelWordCount);
+    const auto read_line = square.create_line_reader();
+    for (const std::size_t line : list_square_lines(square, kOtherSide, first_target)) {
+      visit_parts([&](std::uint32_t offset) HWY_ATTR {
+        (kClearsSource ? merge_part : store_part)(read_line(line, offset),
+                                                  targets + (line * kPanelWordCount) + offset);
+      });
+    }
+    for (std::uint32_t offset = 0; offset < kPanelWordCount; offset += kPartLaneCount) {
+      const std::uint8_t* const line_bits = square.get_line_bits();
+      merge_part(load_part(reinterpret_cast<const std::uint32_t*>(line_bits) + offset),
+                 reinterpret_cast<std::uint32_t*>(bits_ + (target_index / 8)) + offset);
+    }
+  }
+
+  template <Side kSide, bool kClearsSource>
   HWY_NOINLINE void transpose_bits() {
     constexpr Side kOtherSide = get_other_side(kSide);
-    const RecordWords indices = list_panels(kSide);
+    const RecordWords indices = list_side_panels(kSide);
     // The nonzero words, and for each the address on the other side of its bit 0.
     std::uint32_t* const words = scratch_.lists[1].reserve_words(indices.size() * kPanelWordCount);
     std::uint32_t* const addresses =
@@ -298,7 +442,7 @@ class MatrixCompletion {
           (line % kPanelBitCount);
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
         std::uint32_t* const source = panels + (index * kPanelWordCount) + offset;
-        const Part part = kSide == kSuffixSide ? take_part(source) : load_part(source);
+        const Part part = kClearsSource ? take_part(source) : load_part(source);
         const std::uint32_t lane_bits = find_nonzero_lanes(part);
         store_part(permute_selected<false>(part, lane_bits), words + count);
         store_part(
@@ -322,26 +466,23 @@ class MatrixCompletion {
     }
   }
 
-  // Sets one side of `matrix`. Returns false if it is empty.
-  HWY_NOINLINE bool encode_side(Side side, CompletedMatrix& matrix) {
-    const RecordWords indices = list_panels(side);
-    const std::uint32_t* const panels = panels_;
-    const PanelOutput first{
-        scratch_.lists[1].reserve_words(indices.size()),
-        scratch_.records[side].reserve_words(indices.size() * (kPanelWordCount + 1))};
+  // Returns the panels of kSide, and clears them if they are columns.
+  template <Side kSide>
+  HWY_NOINLINE PanelRecord encode_side(RecordBuffer& buffer) {
+    const RecordWords indices = list_side_panels(kSide);
+    std::uint32_t* const panels = panels_;
+    const PanelOutput first = buffer.reserve_panels(indices.size());
     PanelOutput output = first;
     for (const std::size_t index : indices) {
       write_panel(index, output, [&](std::uint32_t offset) HWY_ATTR {
-        return load_part(panels + (index * kPanelWordCount) + offset);
+        std::uint32_t* const words = panels + (index * kPanelWordCount) + offset;
+        return kSide == kSuffixSide ? take_part(words) : load_part(words);
       });
     }
-    if (output.header == first.header) return false;
-    if (side == kPrefixSide) matrix.position_count = count_positions(first, output);
-    matrix.records[side] = finish_panel_record(visit_.matrix, first, output);
-    return true;
+    return output.get_record(first);
   }
 
-  const MatrixVisit& visit_;
+  MatrixVisit& visit_;
   MatrixLayout layout_;
   MatrixScratch& scratch_;
   std::uint32_t area_;  // In panels.
@@ -350,20 +491,29 @@ class MatrixCompletion {
   std::uint8_t* bits_;
 };
 
-CompletedMatrix run_completion(const MatrixVisit& visit, MatrixScratch& scratch) {
+CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   return MatrixCompletion(visit, scratch).run_passes();
 }
 
-std::string_view select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
-                                    MatrixScratch& scratch) {
-  const PanelOutput first{
-      scratch.lists[0].reserve_words(rows.headers.size()),
-      scratch.lists[1].reserve_words(rows.headers.size() * (kPanelWordCount + 1))};
+PanelRecord select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
+                               MatrixScratch& scratch) {
+  const PanelOutput first{scratch.lists[0].reserve_words(rows.headers.size()),
+                          scratch.lists[1].reserve_words(rows.headers.size() * kPanelWordCount)};
   PanelOutput output = first;
   visit_goal_panels(visit, rows, scratch.panels.get_words(),
                     [&](std::size_t index, const auto& get_part)
                         HWY_ATTR { write_panel(index, output, get_part); });
-  return finish_panel_record(visit.matrix, first, output);
+  return output.get_record(first);
+}
+
+void clear_panels(const MatrixVisit& visit, MatrixScratch& scratch) {
+  std::uint32_t* const panels = scratch.panels.get_words();
+  for (const std::size_t index :
+       list_panels(get_bytes(scratch.panel_bits), 0, visit.layout.get_end_index(kSuffixSide),
+                   scratch.lists[0])) {
+    visit_parts([&](std::uint32_t offset)
+                    HWY_ATTR { take_part(panels + (index * kPanelWordCount) + offset); });
+  }
 }
 
 }  // namespace
@@ -375,14 +525,19 @@ namespace neroli {
 
 HWY_EXPORT(run_completion);
 HWY_EXPORT(select_goal_panels);
+HWY_EXPORT(clear_panels);
 
-CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch) {
+CompletedMatrix complete_matrix(MatrixVisit& visit, MatrixScratch& scratch) {
   return HWY_DYNAMIC_DISPATCH(run_completion)(visit, scratch);
 }
 
-std::string_view select_goals(const MatrixVisit& visit, const PanelRecord& rows,
-                              MatrixScratch& scratch) {
+PanelRecord select_goals(const MatrixVisit& visit, const PanelRecord& rows,
+                         MatrixScratch& scratch) {
   return HWY_DYNAMIC_DISPATCH(select_goal_panels)(visit, rows, scratch);
+}
+
+void clear_matrix(const MatrixVisit& visit, MatrixScratch& scratch) {
+  HWY_DYNAMIC_DISPATCH(clear_panels)(visit, scratch);
 }
 
 }  // namespace neroli

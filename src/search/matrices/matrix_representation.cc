@@ -42,14 +42,15 @@ class MatrixRepresentation final : public Representation {
     std::vector<OwnedRun> runs;
     RecordWriter writer(partition_map, runs);
     std::vector<std::uint32_t> addresses;
-    std::vector<std::uint32_t> buffer;
+    RecordBuffer buffer;
+    RecordCodec codec;
     const std::vector<LocatedKey> located_keys = locate_keys(keys);
     for (auto key = located_keys.begin(); key != located_keys.end();) {
       const MatrixIndex matrix = key->bit.matrix;
       for (addresses.clear(); key != located_keys.end() && key->bit.matrix == matrix; ++key)
         addresses.push_back(key->bit.address);
       writer.append_record(matrix / kMatricesPerBand,
-                           encode_panel_record(matrix, addresses, buffer));
+                           codec.pack_record(matrix, collect_addresses(addresses, buffer)));
     }
     writer.finish_runs();
     return runs;
@@ -64,20 +65,24 @@ class MatrixRepresentation final : public Representation {
                        std::ranges::upper_bound(located_keys, bounds.last, {}, get_matrix));
     };
     std::vector<KeyWord> found_keys;
+    RecordBuffer buffer;
+    RecordCodec codec;
     const auto search_run = [&](const Run& run) {
       for (const Chunk& chunk : run.chunks) {
-        const auto [matrix, record] = parse_record(run, chunk);
+        const std::string_view payload = get_chunk_slice(run, chunk).payload;
+        const MatrixIndex matrix = find_matrix(chunk, payload);
         std::span<const LocatedKey> query = select_keys({matrix, matrix});
         if (query.empty()) continue;
-        record.visit_words([&](std::uint32_t first_address, std::uint32_t word) {
-          for (; !query.empty() && query[0].bit.address < first_address + 32;
-               query = query.subspan(1)) {
-            const std::uint32_t address = query[0].bit.address;
-            if (address < first_address || (word >> (address % 32) & 1) == 0) continue;
-            std::ranges::copy(keys.subspan(query[0].offset, space_->get_key_word_count()),
-                              std::back_inserter(found_keys));
-          }
-        });
+        codec.unpack_record(payload, buffer)
+            .visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+              for (; !query.empty() && query[0].bit.address < first_address + 32;
+                   query = query.subspan(1)) {
+                const std::uint32_t address = query[0].bit.address;
+                if (address < first_address || (word >> (address % 32) & 1) == 0) continue;
+                std::ranges::copy(keys.subspan(query[0].offset, space_->get_key_word_count()),
+                                  std::back_inserter(found_keys));
+              }
+            });
       }
     };
     source(
@@ -110,16 +115,19 @@ class MatrixRepresentation final : public Representation {
 
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
     std::optional<Position> smallest;
-    for (const Chunk& chunk : run.chunks)
-      keep_smallest_position(*plan_, {chunk.first_prefix, get_chunk_slice(run, chunk).payload},
-                             smallest);
+    RecordBuffer buffer;
+    RecordCodec codec;
+    for (const Chunk& chunk : run.chunks) {
+      const std::string_view payload = get_chunk_slice(run, chunk).payload;
+      keep_smallest_position(*plan_, find_matrix(chunk, payload),
+                             codec.unpack_record(payload, buffer), smallest);
+    }
     return smallest ? space_->encode_position(*smallest) : Key();
   }
 
  private:
-  static std::pair<MatrixIndex, PanelRecord> parse_record(const Run& run, const Chunk& chunk) {
-    const PanelRecord record(get_chunk_slice(run, chunk).payload);
-    return {(chunk.first_prefix * kMatricesPerBand) + record.index_in_band, record};
+  static MatrixIndex find_matrix(const Chunk& chunk, std::string_view payload) {
+    return (chunk.first_prefix * kMatricesPerBand) + RecordCodec::read_index_in_band(payload);
   }
 
   // Returns the keys in ascending order of their bits.

@@ -16,9 +16,7 @@ namespace {
 
 // Grouping more successors by matrix gives fewer records, and runs that fewer tasks read.
 constexpr std::size_t kMaxSuccessorBytes = 4 << 20;
-constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPrivateRole, kPreviousRole};
-// The rows of a depth are read for two more depths, and its columns for one.
-constexpr std::array kSideRoles{kPreviousRole, kPrivateRole};
+constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPreviousRole};
 
 class MatrixStepper final : public DepthStepper {
  public:
@@ -49,13 +47,12 @@ class MatrixStepper final : public DepthStepper {
     });
     RoleArray<std::span<const RecordView>> unread_records;
     for (const RunRole role : kMatrixInputRoles) {
-      task.output.read_digests[role] =
-          list_records(input.slices[role], input.intervals, records_[role]);
+      list_record_views(input.slices[role], input.intervals, records_[role]);
       unread_records[role] = records_[role];
     }
-    for (Band band = take_band(unread_records, input.depth); band.index != kMaxPrefix;) {
+    for (Band band = take_band(unread_records, task); band.index != kMaxPrefix;) {
       if (!band.tables) band.tables = cache_.get_tables(band.index, input.depth, builder_);
-      Band next_band = take_band(unread_records, input.depth);
+      Band next_band = take_band(unread_records, task);
       plan_prefetches(next_band);
       const std::uint64_t earlier_count = task.output.position_counts[0];
       visit_band(band, task);
@@ -66,9 +63,7 @@ class MatrixStepper final : public DepthStepper {
       drain_excess_output(task);
     }
     write_successors(task);
-    for (RecordWriter* writer :
-         {&task.side_writers[kPrefixSide], &task.side_writers[kSuffixSide], &task.goal_writer})
-      writer->finish_runs();
+    for (RecordWriter* writer : {&task.row_writer, &task.goal_writer}) writer->finish_runs();
     if (task.smallest_goal) task.output.smallest_goal = space_.encode_position(*task.smallest_goal);
     return std::move(task.output);
   }
@@ -91,8 +86,7 @@ class MatrixStepper final : public DepthStepper {
 
     const StepInput& input;
     StepOutput output;
-    std::array<RecordWriter, 2> side_writers{create_writer(kSideRoles[kPrefixSide]),
-                                             create_writer(kSideRoles[kSuffixSide])};
+    RecordWriter row_writer = create_writer(kPreviousRole);
     RecordWriter goal_writer = create_writer(kGoalRole);
     RecordWriter candidate_writer = create_writer(kCandidateRole);
     std::uint64_t undrained_bytes = 0;
@@ -124,15 +118,18 @@ class MatrixStepper final : public DepthStepper {
     }
   }
 
+  static void add_read_digests(RunRole role, std::span<const RecordView> records, Task& task) {
+    for (const RecordView& record : records)
+      task.output.read_digests[role] += compute_record_digest(record);
+  }
+
   // Returns the next band that has any work, with its tables if they are cached.
-  Band take_band(RoleArray<std::span<const RecordView>>& unread_records, std::uint64_t depth) {
+  Band take_band(RoleArray<std::span<const RecordView>>& unread_records, Task& task) {
     Band band;
     for (const RunRole role : {kPreviousRole, kCandidateRole}) {
       if (!unread_records[role].empty())
         band.index = std::min(band.index, unread_records[role][0].prefix);
     }
-    if (band.index == kMaxPrefix) return band;
-    band.tables = cache_.find_tables(band.index, depth);
     for (const RunRole role : kMatrixInputRoles) {
       std::span<const RecordView>& records = unread_records[role];
       const auto first = std::ranges::find_if(
@@ -141,8 +138,11 @@ class MatrixStepper final : public DepthStepper {
         return record.prefix > band.index;
       });
       band.records[role] = {first, end};
+      add_read_digests(role, {records.begin(), first}, task);
       records = {end, records.end()};
     }
+    if (band.index == kMaxPrefix) return band;
+    band.tables = cache_.find_tables(band.index, task.input.depth);
     return band;
   }
 
@@ -170,23 +170,27 @@ class MatrixStepper final : public DepthStepper {
 
   void distribute_records(const Band& band) {
     for (MatrixVisit& visit : visits_) {
-      for (auto* records : {&visit.parents[kPrefixSide], &visit.parents[kSuffixSide], &visit.known,
-                            &visit.candidates})
+      for (auto* records :
+           {&visit.parents[kPrefixSide], &visit.parents[kSuffixSide], &visit.previous})
         records->clear();
+      visit.older.clear();
+      visit.candidates.clear();
     }
-    for (const RunRole role : kMatrixInputRoles) {
-      for (const RecordView& view : band.records[role]) {
-        const PanelRecord record(view.payload);
-        MatrixVisit& visit = visits_[record.index_in_band];
-        if (role != kPrivateRole)
-          (role == kCandidateRole ? visit.candidates : visit.known).push_back(record);
-        for (const Side side : kSides) {
-          if (role == kSideRoles[side])
-            visits_[record.index_in_band ^ (plan_.move_parity * get_parity_bit(side))]
-                .parents[side]
-                .push_back(record);
-        }
-      }
+    for (const auto& [prefix, payload] : band.records[kOlderRole])
+      visits_[RecordCodec::read_index_in_band(payload)].older.push_back(payload);
+    for (const auto& [prefix, payload] : band.records[kCandidateRole])
+      visits_[RecordCodec::read_index_in_band(payload)].candidates.push_back(payload);
+    // A conversion can leave more records than a band has matrices.
+    previous_buffers_.resize(
+        std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
+    auto buffer = previous_buffers_.begin();
+    const std::uint32_t end_index = band.tables->layout.get_end_index(kPrefixSide);
+    for (const auto& [prefix, payload] : band.records[kPreviousRole]) {
+      const MatrixIndex index = RecordCodec::read_index_in_band(payload);
+      const PanelRecord record = scratch_.codec.unpack_record(payload, *buffer++, end_index);
+      visits_[index].previous.push_back(record);
+      for (const Side side : kSides)
+        visits_[index ^ (plan_.move_parity * get_parity_bit(side))].parents[side].push_back(record);
     }
   }
 
@@ -205,20 +209,24 @@ class MatrixStepper final : public DepthStepper {
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
       record_positions(visit, completed, task);
-      send_crossings(visit, completed, scratch_, successors_);
+      send_crossings(visit, scratch_, successors_);
+      clear_matrix(visit, scratch_);
     }
+    // The records are in the cache by now.
+    for (const RunRole role : kMatrixInputRoles) add_read_digests(role, band.records[role], task);
+  }
+
+  void write_record(RecordWriter& writer, MatrixIndex matrix, const PanelRecord& record,
+                    Task& task) {
+    const std::string_view payload = scratch_.codec.pack_record(matrix, record);
+    writer.append_record(matrix / kMatricesPerBand, payload);
+    task.undrained_bytes += payload.size();
   }
 
   void record_positions(const MatrixVisit& visit, const CompletedMatrix& completed, Task& task) {
-    for (const Side side : kSides) {
-      // Only the inner moves read the columns.
-      if (side == kSuffixSide && visit.tables->neighbors[side] == ByParity{}) continue;
-      task.side_writers[side].append_record(visit.matrix / kMatricesPerBand,
-                                            completed.records[side]);
-      task.undrained_bytes += completed.records[side].size();
-    }
+    const PanelRecord& record = completed.rows;
+    write_record(task.row_writer, visit.matrix, record, task);
     task.output.position_counts[0] += completed.position_count;
-    const PanelRecord record(completed.records[kPrefixSide]);
     if (++task.output.expanded_record_count <= kMaxSampleKeyCount && task.input.collect_sample) {
       const std::uint32_t header = record.headers[0];
       const std::uint32_t address = (header / kHeaderUnit * kPanelBitCount) +
@@ -230,26 +238,23 @@ class MatrixStepper final : public DepthStepper {
     task.output.goal_count += completed.goal_count;
     if (completed.goal_count == 0 || !(task.input.collect_goals || task.input.find_smallest_goal))
       return;
-    const std::string_view goals = select_goals(visit, record, scratch_);
-    if (task.input.collect_goals) {
-      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals);
-      task.undrained_bytes += goals.size();
-    }
+    const PanelRecord goals = select_goals(visit, record, scratch_);
+    if (task.input.collect_goals) write_record(task.goal_writer, visit.matrix, goals, task);
     if (task.input.find_smallest_goal)
-      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals}, task.smallest_goal);
+      keep_smallest_position(plan_, visit.matrix, goals, task.smallest_goal);
   }
 
   void write_successors(Task& task) {
     task.output.successor_count += successors_.get_panel_count();
-    task.undrained_bytes += successors_.get_byte_count();
-    successors_.write_records(task.candidate_writer);
+    task.undrained_bytes += successors_.write_records(task.candidate_writer);
     charge_excess_memory();
   }
 
   // The largest block so far decides the scratch memory.
   void charge_excess_memory(std::size_t builder_bytes = 0) {
-    const std::size_t byte_count = scratch_.get_byte_count() + successors_.get_capacity_bytes() +
-                                   std::max(builder_bytes, builder_.estimate_byte_count());
+    std::size_t byte_count = scratch_.get_byte_count() + successors_.get_capacity_bytes() +
+                             std::max(builder_bytes, builder_.estimate_byte_count());
+    for (const RecordBuffer& buffer : previous_buffers_) byte_count += buffer.get_byte_count();
     if (byte_count <= scratch_byte_limit_ + excess_memory_.get_byte_count()) return;
     excess_memory_.set_byte_count(byte_count - scratch_byte_limit_);
     const bool is_full = accountant_.get_available_bytes(MemoryClass::kEvictable) == 0;
@@ -280,6 +285,7 @@ class MatrixStepper final : public DepthStepper {
   std::vector<std::uint32_t> band_owners_;
   SuccessorBuffer successors_;
   RoleArray<std::vector<RecordView>> records_;
+  std::vector<RecordBuffer> previous_buffers_;  // Of the current band.
   std::array<MatrixVisit, kMatricesPerBand> visits_;
 };
 

@@ -11,17 +11,16 @@ class PrefetchQueue {
  public:
   void add_range(std::span<const std::byte> bytes) { ranges_.push_back(bytes); }
 
-  [[gnu::always_inline]] void prefetch_lines() {
-    constexpr std::size_t kStepSize = 128;
+  [[gnu::always_inline]] void prefetch_lines(std::size_t line_count = 2) {
     if (offset_ >= current_.size()) [[unlikely]] {
       if (ranges_.empty()) return;
       current_ = ranges_.back();
       ranges_.pop_back();
       offset_ = 0;
     }
-    for (std::size_t line = 0; line < kStepSize; line += 64)
-      __builtin_prefetch(current_.data() + offset_ + line, 0, 2);
-    offset_ += kStepSize;
+    for (std::size_t line = 0; line < line_count; ++line)
+      __builtin_prefetch(current_.data() + offset_ + (64 * line), 0, 2);
+    offset_ += 64 * line_count;
   }
 
   void clear() {

@@ -14,7 +14,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "search/matrices/successor_buffer.h"
+#include "search/matrices/matrix_record.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -47,6 +47,22 @@ HWY_INLINE LaneBits find_nonzero_lanes(Part part) {
 #endif
 }
 
+// Returns, for each set of lanes, the indices that move them to the front, or with kIsInverse the
+// front lanes to them and a negative index to the others.
+template <std::int8_t kLaneCount, bool kIsInverse>
+constexpr auto list_selection_indices() {
+  std::array<std::array<std::int8_t, kLaneCount>, 1 << kLaneCount> indices{};
+  for (std::size_t bits = 0; bits < indices.size(); ++bits) {
+    indices[bits].fill(kIsInverse ? -128 : 0);
+    for (std::int8_t lane = 0, count = 0; lane != kLaneCount; ++lane) {
+      if ((bits >> lane & 1) == 0) continue;
+      indices[bits][kIsInverse ? lane : count] = kIsInverse ? count : lane;
+      ++count;
+    }
+  }
+  return indices;
+}
+
 // Moves the lanes in `lane_bits` to the front, or with kIsInverse the front lanes to them and zeros
 // to the others.
 template <bool kIsInverse>
@@ -57,19 +73,7 @@ HWY_INLINE Part permute_selected(Part part, LaneBits lane_bits) {
   return {
       _mm512_maskz_mov_epi32(lane_bits, _mm512_mask_expand_epi32(part.raw, lane_bits, part.raw))};
 #else
-  // An unused lane's index is negative.
-  alignas(64) static constexpr auto kIndices = [] {
-    std::array<std::array<std::int8_t, kPartLaneCount>, 1 << kPartLaneCount> indices{};
-    for (std::size_t bits = 0; bits < indices.size(); ++bits) {
-      indices[bits].fill(kIsInverse ? -128 : 0);
-      for (std::int8_t lane = 0, count = 0; lane != kPartLaneCount; ++lane) {
-        if ((bits >> lane & 1) == 0) continue;
-        indices[bits][kIsInverse ? lane : count] = kIsInverse ? count : lane;
-        ++count;
-      }
-    }
-    return indices;
-  }();
+  alignas(64) static constexpr auto kIndices = list_selection_indices<kPartLaneCount, kIsInverse>();
   const hn::RebindToSigned<PartTag> signed_tag;
   auto indices = hn::PromoteTo(
       signed_tag, hn::LoadU(hn::Rebind<std::int8_t, PartTag>(), kIndices[lane_bits].data()));

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <span>
 
-#include "base/errors.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/simd_panel-inl.h"
 
@@ -107,12 +106,10 @@ class CrossingPruner {
     lines_ = lines.reserve_words(pitch);
     std::fill(parent_offsets_ + first_index_, parent_offsets_ + end_index, 0);
     std::fill_n(stamps_, pitch, 0);
-    const std::uint32_t* words = record.words;
+    const std::uint32_t* words = record.words.data();
     // The panel at offset 0 stays zero.
     std::uint32_t panel_offset = 0;
     for (const std::uint32_t header : RecordWords(record.headers)) {
-      if (header / kHeaderUnit >= end_index)
-        throw CorruptDataError("a panel is outside its matrix");
       parent_offsets_[header / kHeaderUnit] = panel_offset += kPanelWordCount;
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
         store_part(read_part(header, offset, words), parents_ + panel_offset + offset);

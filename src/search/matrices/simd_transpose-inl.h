@@ -11,308 +11,205 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <utility>
 
-#include "search/keys/simd_compress-inl.h"
 #include "search/matrices/prefetch_queue.h"
-#include "search/matrices/simd_panel-inl.h"
+#include "search/matrices/simd_bytes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-inline constexpr std::size_t kHalfWordCount = kPanelWordCount / 2;
+// A square is one panel of each of 512 consecutive lines. It has 4 strips of 16 groups of 8 lines.
+// A strip becomes one block of 128 bits in each line of the other side.
+inline constexpr std::uint32_t kGroupLineCount = 8;
+inline constexpr std::uint32_t kStripLineCount = 128;
+inline constexpr std::uint32_t kStripGroupCount = kStripLineCount / kGroupLineCount;
+inline constexpr std::uint32_t kStripCount = kPanelBitCount / kStripLineCount;
+inline constexpr std::uint32_t kBlockWordCount = kStripLineCount / 32;
+inline constexpr std::size_t kGroupWordCount = std::size_t{kGroupLineCount} * kPanelWordCount;
+// One more panel spreads the blocks of a line over the cache's sets.
+inline constexpr std::size_t kStripPitch = std::size_t{kStripLineCount + 1} * kPanelWordCount;
 
-// Returns a bit per byte.
-template <typename Tag>
-HWY_INLINE std::uint64_t find_nonzero_bytes(Tag tag, hn::Vec<Tag> bytes) {
-  std::array<std::uint8_t, 8> bits{};
-  hn::StoreMaskBits(tag, hn::Not(hn::Eq(bytes, hn::Zero(tag))), bits.data());
-  return load_unaligned<std::uint64_t>(bits.data());
+// Without vectors, a matrix is transposed bit by bit.
+inline constexpr bool kCanTransposeSquares = kPartLaneCount >= kBlockWordCount;
+
+template <std::size_t... kIndices>
+HWY_INLINE void visit_sequence(const auto& visit, std::index_sequence<kIndices...> /*indices*/) {
+  (visit(kIndices), ...);
 }
 
-// Four or eight panels in registers.
-template <std::size_t kSize>
-class PanelGroup {
- public:
-  // Calls visit(part, panel, word offset) for each part, with constant indices.
-  HWY_INLINE void visit_all(const auto& visit) {
-    [&]<std::size_t... kIndices>(std::index_sequence<kIndices...>) HWY_ATTR {
-      (visit(parts_[kIndices], kIndices / kPartCount, kIndices % kPartCount * kPartLaneCount), ...);
-    }(std::make_index_sequence<kSize * kPartCount>());
-  }
+// Calls visit(index) for the constant indices below kCount.
+template <std::size_t kCount>
+HWY_INLINE void visit_indices(const auto& visit) {
+  visit_sequence(visit, std::make_index_sequence<kCount>());
+}
 
-  // Transposes each square of kSize by kSize units of kUnitSize bits.
-  template <std::size_t kUnitSize>
-  HWY_INLINE void transpose_units() {
-    exchange_units<kUnitSize, 1>();
-    exchange_units<2 * kUnitSize, 2>();
-    if constexpr (kSize > 4) exchange_units<4 * kUnitSize, 4>();
-  }
-
-  // Exchanges the odd nibbles of each panel's first half with the even nibbles of its second.
-  HWY_INLINE void exchange_nibbles() {
-    visit_all([&](Part& part, [[maybe_unused]] std::size_t panel,
-                  [[maybe_unused]] std::size_t offset) HWY_ATTR {
+// Exchanges the odd units of kUnitSize bits of each part with the even units of the part kUnitSize
+// after it.
+template <std::size_t kUnitSize>
+HWY_INLINE void exchange_bits(std::array<Part, kGroupLineCount>& parts) {
+  const Part even_units = broadcast_word(0xFFFFFFFF / ((1U << kUnitSize) + 1));
+  visit_indices<kGroupLineCount>([&](std::size_t index) HWY_ATTR {
+    if ((index & kUnitSize) != 0) return;
+    const Part upper = parts[index];
+    Part& lower = parts[index | kUnitSize];
 #if HWY_TARGET <= HWY_AVX3
-      Part second_half = hn::ConcatUpperUpper(PartTag(), part, part);
-      exchange_parts<4>(part, second_half);
-      part = hn::ConcatLowerLower(PartTag(), second_half, part);
+    parts[index] = hn::IfVecThenElse(even_units, upper, hn::ShiftLeft<kUnitSize>(lower));
+    lower = hn::IfVecThenElse(even_units, hn::ShiftRight<kUnitSize>(upper), lower);
 #else
-      if (offset < kHalfWordCount)
-        exchange_parts<4>(
-            part, parts_[(panel * kPartCount) + ((offset | kHalfWordCount) / kPartLaneCount)]);
+    const Part difference = hn::And(hn::Xor(hn::ShiftRight<kUnitSize>(upper), lower), even_units);
+    parts[index] = hn::Xor(upper, hn::ShiftLeft<kUnitSize>(difference));
+    lower = hn::Xor(lower, difference);
 #endif
-    });
+  });
+}
+
+// In each block, interleaves the Units of parts 2 * i and 2 * i + 1 into parts i and i + 8.
+template <typename Unit>
+HWY_INLINE void interleave_units([[maybe_unused]] std::array<Part, kStripGroupCount>& parts) {
+#if HWY_TARGET != HWY_SCALAR
+  const hn::Repartition<Unit, PartTag> tag;
+  const std::array<Part, kStripGroupCount> sources = parts;
+  visit_indices<kStripGroupCount / 2>([&](std::size_t index) HWY_ATTR {
+    const auto even = hn::BitCast(tag, sources[2 * index]);
+    const auto odd = hn::BitCast(tag, sources[(2 * index) + 1]);
+    parts[index] = hn::BitCast(PartTag(), hn::InterleaveLower(tag, even, odd));
+    parts[index + (kStripGroupCount / 2)] =
+        hn::BitCast(PartTag(), hn::InterleaveUpper(tag, even, odd));
+  });
+#endif
+}
+
+// Transposes one square, without any shuffle across the blocks of a vector: the processor has the
+// fewest units for those. Its passes transpose the bits of each group and the bytes of each strip.
+// The blocks of a transposed line are joined only when it is read.
+class SquareTransposer {
+ public:
+  // `target_count` is the number of bits of a source panel that can be set.
+  HWY_INLINE SquareTransposer(WordArray& strips, std::uint32_t target_count)
+      : strips_(strips.reserve_words((kStripCount + 1) * kStripPitch)),
+        word_count_(kPartLaneCount == kPanelWordCount
+                        ? kPanelWordCount
+                        : (std::min(target_count, kPanelBitCount) + 31) / 32) {
+    // The last strip is never written, so it stays zero.
+    sources_.fill(strips_ + (kStripCount * kStripPitch));
   }
 
-  // Returns bit i if any panel has a bit in its i-th 64.
-  HWY_INLINE std::uint32_t find_nonzero_units() {
-    std::uint32_t bits = 0;
-    for (std::size_t first = 0; first < kPartCount; ++first) {
-      Part all = parts_[first];
-      for (std::size_t panel = 1; panel < kSize; ++panel)
-        all = hn::Or(all, parts_[(panel * kPartCount) + first]);
-#if HWY_TARGET == HWY_SCALAR
-      bits |= find_nonzero_lanes(all) << (first / 2);
-#else
-      bits |= get_mask_bits(hn::Ne(hn::BitCast(WordTag(), all), hn::Zero(WordTag())))
-              << (first * kWordLaneCount);
-#endif
+  // Returns memory for the 128 panels of a strip, which add_strip can then take as its `source`.
+  [[nodiscard]] HWY_INLINE std::uint32_t* get_strip(std::size_t strip) const {
+    return strips_ + (strip * kStripPitch);
+  }
+
+  // `source` has the strip's panels, which are zero outside its `groups`.
+  template <bool kClearsSource>
+  HWY_NOINLINE HWY_FLATTEN void add_strip(std::size_t strip, std::uint32_t* source,
+                                          std::uint32_t groups, PrefetchQueue& prefetches) {
+    std::uint32_t* const panels = get_strip(strip);
+    sources_[strip] = panels;
+    for (std::uint32_t offset = 0; offset < word_count_; offset += kPartLaneCount) {
+      if (source != panels) clear_groups(panels + offset, groups ^ ((1U << kStripGroupCount) - 1));
+      merge_part(transpose_groups<kClearsSource>(source + offset, panels + offset, groups),
+                 line_bits_.data() + offset);
+      for (std::size_t line = 0; line < kGroupLineCount; ++line) {
+        transpose_bytes(panels + (line * kPanelWordCount) + offset);
+        prefetches.prefetch_lines(4);
+      }
     }
-    return bits;
   }
 
-  // Returns bit i if a panel can have a bit in the i-th byte of any 64 bits.
-  HWY_INLINE std::uint32_t find_nonzero_byte_offsets() {
-#if HWY_TARGET == HWY_SCALAR
-    return 0xFF;
-#else
-    const hn::Repartition<std::uint8_t, PartTag> tag;
-    Part all = broadcast_word(0);
-    visit_all([&](Part& part, std::size_t /*panel*/, std::size_t /*offset*/)
-                  HWY_ATTR { all = hn::Or(all, part); });
-    std::uint64_t bits = find_nonzero_bytes(tag, hn::BitCast(tag, all));
-    for (std::size_t shift = hn::MaxLanes(tag) / 2; shift >= 8; shift /= 2) bits |= bits >> shift;
-    return bits & 0xFF;
-#endif
+  // Returns a bit for each nonzero line of the transposed square.
+  [[nodiscard]] HWY_INLINE const std::uint8_t* get_line_bits() const {
+    return reinterpret_cast<const std::uint8_t*>(line_bits_.data());
+  }
+
+  // Returns a function of a nonzero line and a word offset, which returns that part of the line.
+  [[nodiscard]] HWY_INLINE auto create_line_reader() const {
+    return [sources = sources_](std::size_t line, std::uint32_t offset) HWY_ATTR {
+      const std::size_t word =
+          (line % kStripLineCount * kPanelWordCount) + (line / kStripLineCount * kBlockWordCount);
+      return join_blocks(PartTag(), [&](std::size_t block) HWY_ATTR {
+        return sources[(offset / kBlockWordCount) + block] + word;
+      });
+    };
   }
 
  private:
-  static constexpr std::size_t kPartCount = kPanelWordCount / kPartLaneCount;
+  static HWY_INLINE void clear_groups(std::uint32_t* panels, std::uint32_t groups) {
+    for (; groups != 0; groups &= groups - 1) {
+      std::uint32_t* const group = panels + (std::countr_zero(groups) * kGroupWordCount);
+      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
+        store_part(broadcast_word(0), group + (line * kPanelWordCount));
+      });
+    }
+  }
 
-  // Exchanges the odd units of each panel with the even units of the panel kDistance after it.
-  template <std::size_t kUnitSize, std::size_t kDistance>
-  HWY_INLINE void exchange_units() {
-    constexpr std::size_t kLanes = kUnitSize / 32;
-    visit_all([&](Part& upper, std::size_t panel, std::size_t offset) HWY_ATTR {
-      if ((panel & kDistance) != 0) return;
-      const std::size_t lower_index =
-          ((panel | kDistance) * kPartCount) + (offset / kPartLaneCount);
-      if constexpr (kLanes >= kPartLaneCount) {
-        if ((offset & kLanes) != 0)
-          std::swap(upper, parts_[lower_index ^ (kLanes / kPartLaneCount)]);
-      } else {
-        exchange_parts<kUnitSize>(upper, parts_[lower_index]);
-      }
+  // Transposes each 8 by 8 bits of one part of the groups. Returns the OR of that part's lines.
+  template <bool kClearsSource>
+  static HWY_INLINE Part transpose_groups(std::uint32_t* source, std::uint32_t* target,
+                                          std::uint32_t groups) {
+    Part all_bits = broadcast_word(0);
+    for (; groups != 0; groups &= groups - 1) {
+      const std::size_t first_word = std::countr_zero(groups) * kGroupWordCount;
+      std::array<Part, kGroupLineCount> parts;
+      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
+        std::uint32_t* const words = source + first_word + (line * kPanelWordCount);
+        parts[line] = kClearsSource ? take_part(words) : load_part(words);
+      });
+      all_bits =
+          hn::Or3(hn::Or3(all_bits, parts[0], parts[1]), hn::Or3(parts[2], parts[3], parts[4]),
+                  hn::Or3(parts[5], parts[6], parts[7]));
+      exchange_bits<1>(parts);
+      exchange_bits<2>(parts);
+      exchange_bits<4>(parts);
+      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
+        store_part(parts[line], target + first_word + (line * kPanelWordCount));
+      });
+    }
+    return all_bits;
+  }
+
+  // Transposes each 16 by 16 bytes of the parts at `words` in all groups of a strip.
+  static HWY_INLINE void transpose_bytes(std::uint32_t* words) {
+    // The interleaving reverses the bits of a part's index.
+    constexpr std::array<std::size_t, kStripGroupCount> kGroups{0, 8, 4, 12, 2, 10, 6, 14,
+                                                                1, 9, 5, 13, 3, 11, 7, 15};
+    std::array<Part, kStripGroupCount> parts;
+    visit_indices<kStripGroupCount>([&](std::size_t group) HWY_ATTR {
+      parts[group] = load_part(words + (group * kGroupWordCount));
+    });
+    interleave_units<std::uint8_t>(parts);
+    interleave_units<std::uint16_t>(parts);
+    interleave_units<std::uint32_t>(parts);
+    interleave_units<std::uint64_t>(parts);
+    visit_indices<kStripGroupCount>([&](std::size_t index) HWY_ATTR {
+      store_part(parts[index], words + (kGroups[index] * kGroupWordCount));
     });
   }
 
-  template <std::size_t kUnitSize>
-  static HWY_INLINE void exchange_parts(Part& upper, Part& lower) {
-    constexpr std::size_t kLanes = kUnitSize / 32;
-    const Part old_upper = upper;
-    if constexpr (kLanes > 0) {
-      upper = shuffle_lanes(old_upper, lower, [](std::size_t lane) {
-        return (lane & kLanes) == 0 ? lane : kPartLaneCount + lane - kLanes;
-      });
-      lower = shuffle_lanes(old_upper, lower, [](std::size_t lane) {
-        return (lane & kLanes) == 0 ? lane + kLanes : kPartLaneCount + lane;
-      });
-    } else {
-      const Part even_units = broadcast_word(0xFFFFFFFF / ((1U << kUnitSize) + 1));
+  // Returns the vector of the blocks at get_block(first), get_block(first + 1), and so on.
+  template <typename Tag>
+  static HWY_INLINE hn::Vec<Tag> join_blocks(Tag tag, const auto& get_block) {
 #if HWY_TARGET <= HWY_AVX3
-      upper = hn::IfVecThenElse(even_units, old_upper, hn::ShiftLeft<kUnitSize>(lower));
-      lower = hn::IfVecThenElse(even_units, hn::ShiftRight<kUnitSize>(old_upper), lower);
-#else
-      const Part difference =
-          hn::And(hn::Xor(hn::ShiftRight<kUnitSize>(old_upper), lower), even_units);
-      upper = hn::Xor(old_upper, hn::ShiftLeft<kUnitSize>(difference));
-      lower = hn::Xor(lower, difference);
-#endif
+    auto part = hn::LoadDup128(tag, get_block(0));
+    for (std::size_t block = 1; block < kStripCount; ++block) {
+      part.raw =
+          _mm512_mask_broadcast_i32x4(part.raw, 0xF << (kBlockWordCount * block),
+                                      hn::Load(hn::Full128<std::uint32_t>(), get_block(block)).raw);
     }
+    return part;
+#elif HWY_TARGET == HWY_AVX2
+    const hn::Half<Tag> block_tag;
+    return hn::Combine(tag, hn::Load(block_tag, get_block(1)), hn::Load(block_tag, get_block(0)));
+#else
+    return hn::Load(tag, get_block(0));
+#endif
   }
 
-  std::array<Part, kSize * kPartCount> parts_;
+  std::uint32_t* strips_;
+  std::uint32_t word_count_;
+  std::array<const std::uint32_t*, kStripCount> sources_{};
+  alignas(64) std::array<std::uint32_t, kPanelWordCount> line_bits_{};
 };
-
-inline constexpr bool kHasBitTransposition = HWY_TARGET == HWY_AVX3_DL;
-
-// Transposes 64 by 64 bits. Without kHasBitTransposition, each 8 by 8 must already be transposed.
-// Returns a bit for each panel that can be nonzero afterwards.
-HWY_INLINE std::uint32_t transpose_tile(PanelGroup<8>& tile) {
-  const std::uint32_t panel_bits = tile.find_nonzero_byte_offsets();
-#if HWY_TARGET == HWY_AVX3_DL
-  const hn::Repartition<std::uint8_t, PartTag> byte_tag;
-  const auto unit_matrix = hn::Set(WordTag(), 0x8040201008040201);
-  tile.visit_all([&](Part& part, std::size_t /*panel*/, std::size_t /*offset*/) HWY_ATTR {
-    auto bytes = permute_lanes(hn::BitCast(byte_tag, part), [](std::size_t lane) {
-      return ((7 - (lane % 8)) * 8) + (lane / 8);
-    });
-    // Every processor of this target has GFNI, but Highway 1.0 does not enable its intrinsics.
-    asm("vgf2p8affineqb $0, %0, %1, %0" : "+v"(bytes.raw) : "v"(unit_matrix.raw));
-    part = hn::BitCast(PartTag(), bytes);
-  });
-  tile.transpose_units<64>();
-  tile.visit_all([&](Part& part, std::size_t /*panel*/, std::size_t /*offset*/) HWY_ATTR {
-    part = hn::BitCast(PartTag(), permute_lanes(hn::BitCast(byte_tag, part), [](std::size_t lane) {
-                         return (lane % 8 * 8) + (lane / 8);
-                       }));
-  });
-#else
-  tile.transpose_units<8>();
-#endif
-  return panel_bits;
-}
-
-// Up to 512 lines' panels at one offset, in groups of 8, with a bit per panel that can be nonzero.
-struct PanelSquare {
-  std::uint32_t* words = nullptr;
-  std::uint8_t* bits = nullptr;
-  std::size_t group_count = 0;
-
-  // Returns the halves of a panel of the other side that these lines take.
-  [[nodiscard]] std::size_t count_halves() const { return (group_count + 31) / 32; }
-};
-
-HWY_INLINE std::uint64_t find_nonzero_groups(PanelSquare square) {
-  const hn::CappedTag<std::uint8_t, 64> tag;
-  std::uint64_t groups = 0;
-  for (std::size_t first = 0; first < 64; first += hn::MaxLanes(tag))
-    groups |= find_nonzero_bytes(tag, hn::LoadU(tag, square.bits + first)) << first;
-  return groups & (~std::uint64_t{0} >> (64 - square.group_count));
-}
-
-// An odd pitch spreads the tiles over the cache's sets.
-inline constexpr std::size_t kTilePitch = std::size_t{65} * kPanelWordCount;
-inline constexpr std::size_t kGroupWordCount = std::size_t{8} * kPanelWordCount;
-inline constexpr std::size_t kAllTilesWordCount = 8 * kTilePitch;
-
-// A paired panel is the half of a panel at `words`, and the same half of the line 4 after it. Most
-// matrices end inside a panel, so each half of a group of lines is transposed separately.
-inline constexpr std::size_t kPairDistance = kGroupWordCount / 2;
-
-template <bool kClearsSource>
-HWY_INLINE Part load_paired_part(std::uint32_t* words, std::size_t offset) {
-  const hn::CappedTag<std::uint32_t, kHalfWordCount> tag;
-  const auto load_half = [&](std::uint32_t* half) HWY_ATTR {
-    const auto vector = hn::Load(tag, half + (offset % kHalfWordCount));
-    if constexpr (kClearsSource) hn::Store(hn::Zero(tag), tag, half + (offset % kHalfWordCount));
-    return vector;
-  };
-#if HWY_TARGET <= HWY_AVX3
-  return hn::Combine(PartTag(), load_half(words + kPairDistance), load_half(words));
-#else
-  return load_half(words + (offset / kHalfWordCount * kPairDistance));
-#endif
-}
-
-template <bool kMerges>
-HWY_INLINE void store_paired_part(Part part, std::uint32_t* words, std::size_t offset) {
-  const hn::CappedTag<std::uint32_t, kHalfWordCount> tag;
-  const auto store_half = [&](hn::Vec<decltype(tag)> vector, std::uint32_t* half) HWY_ATTR {
-    if constexpr (kMerges) vector = hn::Or(vector, hn::Load(tag, half + (offset % kHalfWordCount)));
-    hn::Store(vector, tag, half + (offset % kHalfWordCount));
-  };
-#if HWY_TARGET <= HWY_AVX3
-  store_half(hn::LowerHalf(tag, part), words);
-  store_half(hn::UpperHalf(tag, part), words + kPairDistance);
-#else
-  store_half(part, words + (offset / kHalfWordCount * kPairDistance));
-#endif
-}
-
-// Copies the first `half_count` halves of the panels of `source` into `tiles`. Returns bit 8 * i +
-// j if the tile of the source lines from 64 * i and the target lines from 64 * j is nonzero.
-template <bool kClearsSource>
-HWY_INLINE std::uint64_t fill_tiles(PanelSquare source, std::size_t half_count,
-                                    std::uint32_t* tiles, PrefetchQueue& prefetches) {
-  std::uint64_t tile_bits = 0;
-  for (std::uint64_t groups = find_nonzero_groups(source); groups != 0; groups &= groups - 1) {
-    const std::size_t group = hwy::Num0BitsBelowLS1Bit_Nonzero64(groups);
-    for (std::size_t half = 0; half < half_count; ++half) {
-      PanelGroup<4> panels;
-      std::uint32_t* const words =
-          source.words + (group * kGroupWordCount) + (half * kHalfWordCount);
-      std::uint32_t* const tile = tiles + (4 * half * kTilePitch) + (group * kPanelWordCount);
-      panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset) HWY_ATTR {
-        part = load_paired_part<kClearsSource>(words + (panel * kPanelWordCount), offset);
-      });
-      const std::uint64_t unit_bits = panels.find_nonzero_units();
-      tile_bits |= ((unit_bits | (unit_bits >> 4)) & 0xF) << ((group & 56) + (4 * half));
-      if constexpr (!kHasBitTransposition) {
-        panels.transpose_units<1>();
-        panels.exchange_nibbles();
-      }
-      panels.transpose_units<64>();
-      panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset)
-                           HWY_ATTR { store_part(part, tile + (panel * kTilePitch) + offset); });
-    }
-    prefetches.prefetch_lines();
-  }
-  return tile_bits;
-}
-
-// Moves the transposed `tiles` into the `groups` of `target`.
-template <bool kMerges>
-HWY_INLINE void drain_tiles(PanelSquare target, std::uint64_t groups, std::size_t half_count,
-                            std::uint32_t* tiles, PrefetchQueue& prefetches) {
-  for (; groups != 0; groups &= groups - 1) {
-    const std::size_t group = hwy::Num0BitsBelowLS1Bit_Nonzero64(groups);
-    std::uint32_t line_bits = 0;
-    for (std::size_t half = 0; half < half_count; ++half) {
-      PanelGroup<4> panels;
-      std::uint32_t* const words =
-          target.words + (group * kGroupWordCount) + (half * kHalfWordCount);
-      std::uint32_t* const tile = tiles + (group / 8 * kTilePitch) + (4 * half * kGroupWordCount) +
-                                  (group % 8 * kPanelWordCount);
-      panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset) HWY_ATTR {
-        part = take_part(tile + (panel * kGroupWordCount) + offset);
-      });
-      line_bits |= panels.find_nonzero_units();
-      panels.transpose_units<64>();
-      panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset) HWY_ATTR {
-        store_paired_part<kMerges>(part, words + (panel * kPanelWordCount), offset);
-      });
-    }
-    target.bits[group] |= line_bits;
-    prefetches.prefetch_lines();
-  }
-}
-
-// ORs the transposition of `source` into `target`, in three passes over tiles of 64 by 64 bits that
-// skip what is zero. With kClearsSource, it leaves zeros in `source`; otherwise `target` must be
-// zero. `tiles` are zero before and after.
-template <bool kClearsSource>
-HWY_NOINLINE HWY_FLATTEN void transpose_square(PanelSquare source, PanelSquare target,
-                                               std::uint32_t* tiles, PrefetchQueue& prefetches) {
-  std::uint64_t target_groups = 0;
-  for (std::uint64_t tile_bits =
-           fill_tiles<kClearsSource>(source, target.count_halves(), tiles, prefetches);
-       tile_bits != 0; tile_bits &= tile_bits - 1) {
-    const std::size_t index = hwy::Num0BitsBelowLS1Bit_Nonzero64(tile_bits);
-    std::uint32_t* const tile = tiles + (index % 8 * kTilePitch) + (index / 8 * kGroupWordCount);
-    prefetches.prefetch_lines();
-    PanelGroup<8> panels;
-    panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset)
-                         HWY_ATTR { part = load_part(tile + (panel * kPanelWordCount) + offset); });
-    target_groups |= std::uint64_t{transpose_tile(panels)} << (index % 8 * 8);
-    panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset)
-                         HWY_ATTR { store_part(part, tile + (panel * kPanelWordCount) + offset); });
-  }
-  target_groups &= ~std::uint64_t{0} >> (64 - target.group_count);
-  drain_tiles<kClearsSource>(target, target_groups, source.count_halves(), tiles, prefetches);
-}
 
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -37,25 +37,26 @@ std::string_view SuccessorBuffer::join_batches(MatrixIndex matrix) {
       __builtin_prefetch(words_.get_words() + next.word_end + (line * kPanelWordCount));
     append_words({headers_.get_words() + before.header_end,
                   headers_.get_words() + batches_[index].header_end},
-                 joined_headers_, header_count);
+                 joined_.headers, header_count);
     append_words(
         {words_.get_words() + before.word_end, words_.get_words() + batches_[index].word_end},
-        record_, word_count);
+        joined_.words, word_count);
   }
-  std::uint32_t* const headers = joined_headers_.get_words();
-  std::uint32_t* const words =
-      record_.reserve_words(word_count + header_count + kPanelRecordOverhead);
-  return finish_panel_record(matrix, {headers, words},
-                             {headers + header_count, words + word_count});
+  return codec_.pack_record(matrix, {{joined_.headers.get_words(), header_count},
+                                     {joined_.words.get_words(), word_count}});
 }
 
-void SuccessorBuffer::write_records(RecordWriter& writer) {
+std::size_t SuccessorBuffer::write_records(RecordWriter& writer) {
+  std::size_t byte_count = 0;
   visit_bits(used_flags_, [&](MatrixIndex matrix) {
-    writer.append_record(matrix / kMatricesPerBand, join_batches(matrix));
+    const std::string_view payload = join_batches(matrix);
+    writer.append_record(matrix / kMatricesPerBand, payload);
+    byte_count += payload.size();
   });
   std::ranges::fill(used_flags_, 0);
   batches_.resize(1);
   writer.finish_runs();
+  return byte_count;
 }
 
 }  // namespace neroli

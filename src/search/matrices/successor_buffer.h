@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "search/matrices/matrix_record.h"
+#include "search/matrices/record_codec.h"
 #include "search/matrices/word_array.h"
 #include "search/runs/record_run.h"
 
@@ -57,12 +57,13 @@ class SuccessorBuffer {
   }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const {
-    return headers_.get_byte_count() + words_.get_byte_count() + record_.get_byte_count() +
-           (last_batches_.size() * sizeof(std::uint32_t));
+    return headers_.get_byte_count() + words_.get_byte_count() + joined_.get_byte_count() +
+           codec_.get_byte_count() + (last_batches_.size() * sizeof(std::uint32_t));
   }
 
-  // Writes one record per matrix, finishes the writer's runs and empties the buffer.
-  void write_records(RecordWriter& writer);
+  // Writes one record per matrix, finishes the writer's runs and empties the buffer. Returns the
+  // size of the payloads.
+  std::size_t write_records(RecordWriter& writer);
 
  private:
   // It starts where the batch before it ends. Batch 0 is empty.
@@ -79,8 +80,8 @@ class SuccessorBuffer {
   std::vector<std::uint64_t> used_flags_;    // A bit per matrix.
   WordArray headers_;
   WordArray words_;
-  WordArray joined_headers_;
-  WordArray record_;
+  RecordBuffer joined_;
+  RecordCodec codec_;
   std::size_t max_word_count_ = SIZE_MAX;
   std::function<void()> on_overflow_;
 };

@@ -1,13 +1,12 @@
 #include "search/runs/record_run.h"
 
 #include <fmt/core.h>
-#define XXH_INLINE_ALL
-#include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
 #include <utility>
 
+#include "base/crc32c.h"
 #include "base/errors.h"
 #include "search/keys/key_array.h"
 #include "search/runs/run_writer.h"
@@ -20,21 +19,20 @@ constexpr std::size_t kInitialChunkCount = 128;
 constexpr std::size_t kCacheLineSize = 64;
 constexpr std::size_t kPrefetchDistance = 2048;
 
-KeyDigest compute_record_digest(KeyWord prefix, std::string_view payload) {
+}  // namespace
+
+KeyDigest compute_record_digest(const RecordView& record) {
+  const auto [prefix, payload] = record;
   const std::uint64_t size_hash =
       ((prefix * kHashMultiplier) + payload.size() + 1) * kHashMultiplier;
-  const std::uint64_t content_hash =
-      (XXH3_64bits(payload.data(), payload.size()) ^ size_hash) * kHashMultiplier;
+  const std::uint64_t content_hash = (compute_crc32c(payload) ^ size_hash) * kHashMultiplier;
   return {1 + (payload.size() / kRecordBytesPerKey),
           (content_hash & ~kRecordSizeChecksumMask) | (size_hash >> 32)};
 }
 
-}  // namespace
-
-KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
+void list_record_views(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
                        std::vector<RecordView>& records) {
   records.clear();
-  KeyDigest digest;
   for (const RunSlice& slice : slices) {
     auto interval = intervals.begin();
     for (const Chunk& chunk : slice.chunks) {
@@ -42,12 +40,18 @@ KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixI
       if (interval == intervals.end()) break;
       if (chunk.first_prefix < interval->first) continue;
       records.push_back({chunk.first_prefix, slice.get_payload(chunk)});
-      digest += compute_record_digest(chunk.first_prefix, records.back().payload);
     }
   }
   if (!std::ranges::is_sorted(records, {}, &RecordView::prefix)) {
     std::ranges::stable_sort(records, {}, &RecordView::prefix);
   }
+}
+
+KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
+                       std::vector<RecordView>& records) {
+  list_record_views(slices, intervals, records);
+  KeyDigest digest;
+  for (const RecordView& record : records) digest += compute_record_digest(record);
   return digest;
 }
 
@@ -90,7 +94,7 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
   run.append_chunk({prefix, prefix}, payload, {});
   run.payload += payload_tail;
   const KeyDigest digest = compute_record_digest(
-      prefix, std::string_view(run.payload).substr(run.payload.size() - record_size));
+      {prefix, std::string_view(run.payload).substr(run.payload.size() - record_size)});
   run.chunks.back().payload_size = record_size;
   run.chunks.back().key_count = digest.count;
   run.digest += digest;

@@ -28,8 +28,14 @@ struct RecordView {
   std::string_view payload;
 };
 
+KeyDigest compute_record_digest(const RecordView& record);
+
 // Replaces `records` with those of `slices` that are inside the ascending `intervals`, in ascending
-// order of their prefixes, and returns their digest.
+// order of their prefixes. It reads no payload.
+void list_record_views(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
+                       std::vector<RecordView>& records);
+
+// Calls list_record_views, and returns the digest of the records.
 KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
                        std::vector<RecordView>& records);
 

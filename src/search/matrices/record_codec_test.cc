@@ -1,0 +1,109 @@
+#define HWY_WANT_AVX3_DL
+
+#include "search/matrices/record_codec.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+
+namespace neroli {
+
+namespace {
+
+using namespace std::string_literals;
+
+void visit_vector_targets(const auto& visit) {
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    visit();
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+std::string pack_addresses(MatrixIndex matrix, const std::vector<std::uint32_t>& addresses) {
+  RecordBuffer buffer;
+  return std::string(RecordCodec().pack_record(matrix, collect_addresses(addresses, buffer)));
+}
+
+std::vector<std::uint32_t> unpack_addresses(std::string_view payload,
+                                            std::uint32_t end_index = kHeaderUnit) {
+  RecordBuffer buffer;
+  std::vector<std::uint32_t> addresses;
+  RecordCodec()
+      .unpack_record(payload, buffer, end_index)
+      .visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+        for (; word != 0; word &= word - 1)
+          addresses.push_back(first_address + std::countr_zero(word));
+      });
+  return addresses;
+}
+
+TEST(RecordCodecTest, WritesTheDocumentedFormat) {
+  const std::vector<std::uint32_t> addresses{(3 * 512) + 1, (3 * 512) + 41, (300 * 512) + 511};
+  const std::string expected_payload =
+      "\x0A\0\0\0"            // 2 panels of matrix 2.
+      "\xE5"                  // The bitmap of the headers 0x00030003 and 0x01298000.
+      "\x03\x03\x80\x29\x01"  // Their bytes.
+      "\x21\x08"              // The bitmap of the words 0x2, 0x200 and 0x80000000.
+      "\x02\x02\x80"s;
+  visit_vector_targets([&] {
+    EXPECT_EQ(pack_addresses(6, addresses), expected_payload);
+    EXPECT_EQ(unpack_addresses(expected_payload), addresses);
+  });
+  EXPECT_EQ(RecordCodec::read_index_in_band(expected_payload), 2);
+}
+
+TEST(RecordCodecTest, RandomRecordsHaveTheSameBytesOnEveryTarget) {
+  std::mt19937 random(1);
+  for (std::size_t round = 0; round < 300; ++round) {
+    // Descending gaps between panels are those of candidates.
+    std::vector<std::uint32_t> addresses;
+    const std::uint32_t max_gap = 1U << (round % 13);
+    for (std::size_t batch = 0; batch <= round % 3; ++batch) {
+      std::uint32_t address = (60'000 - (batch * 20'000)) * kPanelBitCount;
+      for (std::size_t count = 1 + (random() % 400); count > 0; --count)
+        addresses.push_back(address += 1 + (random() % max_gap));
+    }
+    const std::string expected_payload = pack_addresses(0, addresses);
+    visit_vector_targets([&] {
+      EXPECT_EQ(pack_addresses(0, addresses), expected_payload) << "round=" << round;
+      EXPECT_EQ(unpack_addresses(expected_payload), addresses) << "round=" << round;
+    });
+  }
+}
+
+TEST(RecordCodecTest, FullMatrixTakesLittleMoreThanABitPerPosition) {
+  std::vector<std::uint32_t> addresses;
+  while (addresses.size() < 100'000) addresses.push_back(addresses.size());
+  EXPECT_LT(pack_addresses(0, addresses).size() * 8, addresses.size() * 6 / 5);
+}
+
+TEST(RecordCodecTest, RejectsEveryTruncationAndExtension) {
+  std::vector<std::uint32_t> addresses;
+  while (addresses.size() < 200) addresses.push_back(addresses.size() * 77);
+  const std::string payload = pack_addresses(0, addresses);
+  visit_vector_targets([&] {
+    for (std::size_t size = 0; size < payload.size(); ++size)
+      EXPECT_THROW(unpack_addresses(payload.substr(0, size)), CorruptDataError) << size;
+    EXPECT_THROW(unpack_addresses(payload + 'x'), CorruptDataError);
+  });
+}
+
+TEST(RecordCodecTest, RejectsAPanelOutsideItsMatrix) {
+  const std::string payload = pack_addresses(0, {9 * kPanelBitCount, 0});
+  visit_vector_targets([&] {
+    EXPECT_EQ(unpack_addresses(payload, 10).size(), 2);
+    EXPECT_THROW(unpack_addresses(payload, 9), CorruptDataError);
+  });
+}
+
+}  // namespace
+
+}  // namespace neroli
