@@ -9,6 +9,7 @@
 #include "bound_puzzle.h"
 #include "position_graph.h"
 #include "search/bounds/additive_bound.h"
+#include "search/bounds/anonymous_bound.h"
 #include "search/bounds/beam_search.h"
 #include "tests/move_generation/random_rules.h"
 
@@ -110,6 +111,12 @@ class TableBoundsTest : public testing::TestWithParam<std::uint64_t> {
 
 TEST_P(TableBoundsTest, AdditiveTablesAreAdmissibleAndConsistent) {
   verify_shard(create_small_additive_family);
+}
+
+TEST_P(TableBoundsTest, AnonymousTablesAreAdmissibleAndConsistent) {
+  verify_shard([](const Puzzle& puzzle, const RuleTable& rules, const PositionSpace& space) {
+    return create_anonymous_family(puzzle, rules, space, std::array{5e3, 2e4, 1e5, 5e5, 2e6});
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TableBoundsTest, testing::Range<std::uint64_t>(0, 6));

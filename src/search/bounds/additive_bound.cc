@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "search/bounds/additive_plan.h"
 #include "search/bounds/class_partition.h"
 #include "search/bounds/column_evaluator.h"
+#include "search/bounds/level_cache.h"
 #include "search/bounds/pattern_table.h"
 
 namespace neroli {
@@ -203,22 +203,17 @@ class AdditiveFamily final : public BoundFamily {
   }
 
  private:
-  // Plans a level when it is first needed.
-  const AdditiveLevel& get_level(std::uint32_t level) const {
-    const std::scoped_lock lock(mutex_);
-    if (!levels_.contains(level)) {
-      levels_[level] =
-          estimate_level(board_, plan_additive_bound(board_, symmetries_, entry_limits_[level]));
-    }
-    return levels_[level];
+  [[nodiscard]] const AdditiveLevel& get_level(std::uint32_t level) const {
+    return levels_.get_value(level, [&] {
+      return estimate_level(board_, plan_additive_bound(board_, symmetries_, entry_limits_[level]));
+    });
   }
 
   AbstractBoard board_;
   const PositionSpace& space_;
   std::vector<BoardSymmetry> symmetries_;
   std::vector<double> entry_limits_;  // By level.
-  mutable std::mutex mutex_;
-  mutable std::map<std::uint32_t, AdditiveLevel> levels_;
+  LevelCache<AdditiveLevel> levels_;
 };
 
 }  // namespace

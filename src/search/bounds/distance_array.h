@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -23,6 +24,11 @@ class DistanceArray {
  public:
   explicit DistanceArray(std::size_t size) : size_(size) {
     buffer_.reserve_words((size / sizeof(KeyWord)) + 1);
+  }
+
+  // Returns an upper bound of the memory of an array, whose last huge page can be partly used.
+  static std::uint64_t estimate_bytes(std::uint64_t size) {
+    return size + std::min<std::uint64_t>(size, 2 << 20);
   }
 
   [[nodiscard]] std::span<std::uint8_t> get_bytes() const {

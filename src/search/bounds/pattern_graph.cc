@@ -4,8 +4,6 @@
 #include <numeric>
 #include <utility>
 
-#include "search/keys/key_array.h"
-
 namespace neroli {
 namespace {
 
@@ -42,6 +40,7 @@ void append_edges(const AbstractBoard& board, const NodeIndex& index,
 PatternPlacement::PatternPlacement(const AbstractBoard& board, const Pattern& pattern,
                                    const PlacementRanker& ranker)
     : board_(board),
+      pattern_(pattern),
       ranker_(ranker),
       piece_kinds_(pattern.list_piece_kinds()),
       finder_(board),
@@ -57,6 +56,27 @@ bool PatternPlacement::load_rank(std::uint32_t rank) {
     }
   }
   return true;
+}
+
+bool PatternPlacement::can_meet_goal(std::size_t goal_index,
+                                     std::span<const std::uint8_t> labels) const {
+  std::size_t first_index = 0;
+  for (const PatternSection& section : pattern_.sections) {
+    const std::size_t end_index = first_index + section.count_pieces();
+    for (std::size_t label = 0; label < section.classes.size(); ++label) {
+      for (const auto& anchors : section.classes[label].goal_anchors[goal_index]) {
+        bool is_met = false;
+        for (std::size_t index = first_index; index < end_index; ++index) {
+          is_met |= (labels.empty() || labels[index] == label) &&
+                    std::ranges::find(anchors, get_anchor(index)) != anchors.end();
+        }
+        if (!is_met) return false;
+      }
+    }
+    first_index = end_index;
+  }
+  return std::ranges::none_of(pattern_.goal_empty_cells[goal_index],
+                              [&](CellIndex cell) { return is_covered(cell); });
 }
 
 std::size_t PatternPlacement::label_regions(std::span<std::uint8_t> regions) {
@@ -80,9 +100,10 @@ std::size_t PatternPlacement::label_regions(std::span<std::uint8_t> regions) {
   return region_count;
 }
 
-std::span<const PatternPlacement::Move> PatternPlacement::list_moves() {
+std::span<const PatternPlacement::Move> PatternPlacement::list_moves(std::size_t first_index,
+                                                                     std::size_t end_index) {
   moves_.clear();
-  for (std::size_t index = 0; index < slots_.size(); ++index) {
+  for (std::size_t index = first_index; index < std::min(end_index, slots_.size()); ++index) {
     const std::size_t kind_index = piece_kinds_[index];
     const CellIndex origin = get_anchor(index);
     board_.fill_cells(kind_index, origin, 0, is_covered_);
@@ -98,25 +119,19 @@ std::span<const PatternPlacement::Move> PatternPlacement::list_moves() {
 }
 
 GraphSize estimate_graph_size(const AbstractBoard& board, const Pattern& pattern) {
-  constexpr std::uint32_t kMaxSampleSize = 128;
   const PlacementRanker ranker(pattern.list_sections(board));
   PatternPlacement placement(board, pattern, ranker);
   std::vector<std::uint8_t> regions(board.rules.get_cell_count());
-  const std::uint32_t placement_count = ranker.get_placement_count();
-  const std::uint32_t sample_size = std::min(placement_count, kMaxSampleSize);
+  const RankSample sample(ranker.get_placement_count());
   std::uint64_t node_count = 0;
   std::uint64_t edge_count = 0;
-  for (KeyWord index = 0; index < sample_size; ++index) {
-    const KeyWord rank =
-        sample_size == placement_count ? index : hash_key({&index, 1}) % placement_count;
-    if (!placement.load_rank(static_cast<std::uint32_t>(rank))) continue;
+  for (const std::uint32_t rank : sample.get_ranks()) {
+    if (!placement.load_rank(rank)) continue;
     node_count += pattern.tracks_region ? placement.label_regions(regions) : 1;
     edge_count += placement.list_moves().size();
   }
-  const auto extrapolate_count = [&](std::uint64_t count) {
-    return (count + (count / 5) + 8) * placement_count / sample_size;
-  };
-  return {placement_count, extrapolate_count(node_count), extrapolate_count(edge_count)};
+  return {ranker.get_placement_count(), sample.extrapolate_count(node_count),
+          sample.extrapolate_count(edge_count)};
 }
 
 PatternGraph build_pattern_graph(const AbstractBoard& board, const Pattern& pattern,

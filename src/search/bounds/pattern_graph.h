@@ -30,6 +30,11 @@ class PatternPlacement {
   }
   [[nodiscard]] bool is_covered(CellIndex cell) const { return is_covered_[cell] != 0; }
 
+  // Returns whether the pieces satisfy a goal of the pattern and leave its empty cells uncovered,
+  // if each has the class that `labels` gives it in its section. Without labels, it may have any.
+  [[nodiscard]] bool can_meet_goal(std::size_t goal_index,
+                                   std::span<const std::uint8_t> labels = {}) const;
+
   // Numbers the connected regions of the uncovered floor, and returns their count. `regions` is by
   // cell, and is undefined for the others.
   // Precondition: the board has at most kMaxRegionBoardSize floor cells.
@@ -41,11 +46,12 @@ class PatternPlacement {
     CellIndex destination = 0;
     std::uint32_t rank = 0;  // Of the resulting placement.
   };
-  // The result is valid until the next call.
-  std::span<const Move> list_moves();
+  // Returns the moves of a range of pieces, valid until the next call.
+  std::span<const Move> list_moves(std::size_t first_index = 0, std::size_t end_index = SIZE_MAX);
 
  private:
   const AbstractBoard& board_;
+  const Pattern& pattern_;
   const PlacementRanker& ranker_;
   std::vector<std::size_t> piece_kinds_;
   DestinationFinder finder_;

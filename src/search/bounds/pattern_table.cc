@@ -71,27 +71,6 @@ ArrangementRank* accept_marks(std::span<std::uint8_t> row, std::uint8_t* marks,
   return output;
 }
 
-// Tests the goals of a pattern. Without an arrangement, any piece of a section has any class.
-bool are_placements_met(const Pattern& pattern, std::size_t goal_index,
-                        const PatternPlacement& placement, const Arrangement* arrangement) {
-  std::size_t first_index = 0;
-  for (const PatternSection& section : pattern.sections) {
-    const std::size_t end_index = first_index + section.count_pieces();
-    for (std::size_t label = 0; label < section.classes.size(); ++label) {
-      for (const auto& anchors : section.classes[label].goal_anchors[goal_index]) {
-        bool is_met = false;
-        for (std::size_t index = first_index; index < end_index; ++index) {
-          is_met |= (arrangement == nullptr || (*arrangement)[index] == label) &&
-                    std::ranges::find(anchors, placement.get_anchor(index)) != anchors.end();
-        }
-        if (!is_met) return false;
-      }
-    }
-    first_index = end_index;
-  }
-  return true;
-}
-
 class PatternSearch {
  public:
   PatternSearch(const AbstractBoard& board, const Pattern& pattern, const PatternGraph& graph,
@@ -186,19 +165,18 @@ class PatternSearch {
     extend_frontier(part_index, 0, [&](std::uint32_t node, std::uint8_t* marks) {
       while (index_.first_nodes[rank + 1] <= node) ++rank;
       placement.load_rank(rank);
-      const auto can_be_empty = [&](CellIndex cell) {
+      const auto is_in_region = [&](CellIndex cell) {
         return board_.puzzle.terrain[cell] == Terrain::kWall ||
-               (!placement.is_covered(cell) && index_.find_node(rank, cell) == node);
+               index_.find_node(rank, cell) == node;
       };
       bool has_marks = false;
       for (std::size_t goal = 0; goal < pattern_.goal_empty_cells.size(); ++goal) {
-        if (!std::ranges::all_of(pattern_.goal_empty_cells[goal], can_be_empty) ||
-            !are_placements_met(pattern_, goal, placement, nullptr))
+        if (!placement.can_meet_goal(goal) ||
+            !std::ranges::all_of(pattern_.goal_empty_cells[goal], is_in_region))
           continue;
         has_marks = true;
         for (std::size_t index = 0; index < arrangements_.size(); ++index) {
-          if (are_placements_met(pattern_, goal, placement, &arrangements_[index]))
-            marks[index] = 1;
+          if (placement.can_meet_goal(goal, arrangements_[index])) marks[index] = 1;
         }
       }
       return has_marks;
@@ -277,11 +255,11 @@ PatternCost estimate_pattern_cost(const AbstractBoard& board, const Pattern& pat
   const std::uint64_t piece_count = pattern.list_piece_kinds().size();
   const std::uint64_t region_byte_count = pattern.tracks_region ? board.rules.get_cell_count() : 0;
   const std::uint64_t reordering_count = piece_count * piece_count * row_size;
-  // Two frontiers have at most all entries. A huge page can be partly used.
+  // Two frontiers have at most all entries.
   const std::uint64_t entry_count = node_count * row_size;
   return {.node_count = node_count,
           .index_byte_count = placement_count * (sizeof(std::uint32_t) + region_byte_count),
-          .table_byte_count = entry_count + std::min<std::uint64_t>(entry_count, 2 << 20),
+          .table_byte_count = DistanceArray::estimate_bytes(entry_count),
           .temporary_byte_count = ((entry_count + reordering_count) * sizeof(ArrangementRank)) +
                                   (edge_count * sizeof(PatternGraph::Edge)) + (node_count * 40) +
                                   (row_size * 64),

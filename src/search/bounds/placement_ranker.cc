@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "search/keys/key_array.h"
 
 namespace neroli {
 
@@ -13,6 +14,12 @@ double count_combinations(std::size_t element_count, std::size_t chosen_count) {
   for (std::size_t index = 0; index < std::min(chosen_count, element_count - chosen_count); ++index)
     count = count * static_cast<double>(element_count - index) / static_cast<double>(index + 1);
   return count;
+}
+
+RankSample::RankSample(std::uint32_t rank_count) : rank_count_(rank_count) {
+  constexpr std::uint32_t kMaxSampleSize = 128;
+  for (KeyWord index = 0; index < std::min(rank_count, kMaxSampleSize); ++index)
+    ranks_.push_back(rank_count <= kMaxSampleSize ? index : hash_key({&index, 1}) % rank_count);
 }
 
 PlacementRanker::PlacementRanker(std::span<const Section> sections) {

@@ -67,6 +67,22 @@ class PlacementRanker {
   std::uint32_t placement_count_ = 1;
 };
 
+// A fixed sample of the ranks below a count, from which the size of a graph is estimated.
+class RankSample {
+ public:
+  explicit RankSample(std::uint32_t rank_count);
+
+  [[nodiscard]] const std::vector<std::uint32_t>& get_ranks() const { return ranks_; }
+  // Scales a sum over the sample to all ranks, with a margin for its error.
+  [[nodiscard]] std::uint64_t extrapolate_count(std::uint64_t sum) const {
+    return (sum + (sum / 5) + 8) * rank_count_ / ranks_.size();
+  }
+
+ private:
+  std::uint32_t rank_count_;
+  std::vector<std::uint32_t> ranks_;
+};
+
 // Adds `weight` to each row of `sums` in which `left` is less than `right`.
 inline void add_if_less(const BatchColumn<Slot>& left, const BatchColumn<Slot>& right, Slot weight,
                         BatchColumn<Slot>& sums) {
