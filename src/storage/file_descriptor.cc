@@ -20,7 +20,10 @@ class TransientFileError : public StorageError {
   using StorageError::StorageError;
 };
 
+bool is_process_durable = true;
+
 void sync_parent_directory(const std::filesystem::path& path) {
+  if (!is_process_durable) return;
   FileDescriptor(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_file();
 }
 
@@ -115,6 +118,10 @@ void throw_storage_error(std::string_view operation, const std::filesystem::path
   throw StorageError(message);
 }
 
+void disable_durability() { is_process_durable = false; }
+
+bool is_durability_enabled() { return is_process_durable; }
+
 void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   write_file_durably(
       path, [contents](const ByteSink& write_bytes) { write_bytes(contents); }, mode);
@@ -132,7 +139,7 @@ void write_file_durably(const std::filesystem::path& path,
       file.write_bytes(offset, bytes);
       offset += bytes.size();
     });
-    file.sync_file();
+    if (is_process_durable) file.sync_file();
     rename_file_durably(temporary_path, path);
   } catch (...) {
     ::unlink(temporary_path.c_str());

@@ -40,6 +40,12 @@ class FileDescriptor {
 [[noreturn]] void throw_storage_error(std::string_view operation, const std::filesystem::path& path,
                                       int error_number);
 
+// For a process whose files nobody reads after a power loss: the job store and the durable
+// functions below stop syncing. Child processes inherit this.
+// Precondition: the process has one thread.
+void disable_durability();
+bool is_durability_enabled();
+
 // Replaces `path`. After a power loss the file has its old or its new contents.
 void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 // The same, with the contents that `write_contents` passes to its argument in parts. If it throws,

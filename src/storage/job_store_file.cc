@@ -199,7 +199,9 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path) {
   sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
   // SQLite has not read the header yet, so only the file's mode or its mount can cause this.
   if (sqlite3_db_readonly(database, "main") != 0) throw StorageError("the file is not writable");
-  sqlite::execute_sql(database, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL");
+  sqlite::execute_sql(database,
+                      fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = {}",
+                                  is_durability_enabled() ? "FULL" : "OFF"));
   const std::int64_t format_version = identify_format_version(database);
   if (sqlite3_db_readonly(database, "main") != 0) {
     throw CorruptDataError("the header has an unknown write version");

@@ -19,6 +19,7 @@
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 #include "storage/file_descriptor.h"
+#include "storage/job_store_file.h"
 #include "storage/store_metadata.h"
 
 namespace neroli {
@@ -855,6 +856,21 @@ TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
   struct stat status{};
   ASSERT_EQ(stat(get_path("-meta").c_str(), &status), 0);
   EXPECT_EQ(last_synced_inode, status.st_ino);
+}
+
+TEST_F(SqliteRecordStoreTest, SyncsUnlessTheProcessHasDisabledDurability) {
+  const auto read_synchronous_level = [this] {
+    return sqlite::query_text(open_job_store_file(path_).get(), "PRAGMA synchronous");
+  };
+  const auto write_without_durability = [&] {
+    disable_durability();
+    last_synced_inode = 0;
+    open_sqlite_record_store(path_)->write_records({create_record(1)});
+    fmt::print(stderr, "inode={} level={}", last_synced_inode, read_synchronous_level());
+    _exit(EXIT_SUCCESS);
+  };
+  EXPECT_EXIT(write_without_durability(), testing::ExitedWithCode(EXIT_SUCCESS), "inode=0 level=0");
+  EXPECT_EQ(read_synchronous_level(), "2");
 }
 
 // The write that syncs the directory replaces the file, so a hard link to the previous one stays

@@ -64,7 +64,7 @@ void write_store_metadata(const std::filesystem::path& path, const StoreMetadata
   const FileDescriptor file(get_metadata_path(path), O_WRONLY);
   file.write_bytes(0, encoded.get_bytes());
   // After a power loss, earlier contents would not show that the log has lost its last records.
-  file.sync_file();
+  if (is_durability_enabled()) file.sync_file();
 }
 
 void remove_store_metadata(const std::filesystem::path& path) {

@@ -21,6 +21,7 @@
 #include "cli/terminal.h"
 #include "node/cluster_directory.h"
 #include "node/node_server.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 namespace {
@@ -118,6 +119,7 @@ void supervise_nodes(ClusterPlan& plan, UniqueDescriptor report) {
   setpgid(0, 0);
   for (const int signal_number : {SIGPIPE, SIGHUP, SIGTTOU}) std::signal(signal_number, SIG_IGN);
   dup2(STDERR_FILENO, STDOUT_FILENO);
+  disable_durability();  // No node of this cluster starts twice.
   if (!create_cluster_files(plan, std::move(report))) {
     std::filesystem::remove_all(plan.directory);
     return;
