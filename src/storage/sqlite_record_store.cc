@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "jobs/job_record.h"
 #include "storage/job_store_file.h"
 #include "storage/job_store_repair.h"
 #include "storage/job_table.h"
@@ -135,6 +136,8 @@ class SqliteRecordStore final : public RecordStore {
     run_transaction([&] {
       for (const StoredRecord& record : records) connection.table.write_record(record);
     });
+    // The metadata detects a loss of jobs. The catch-up alone restores a lost claim.
+    if (std::ranges::all_of(records, is_claim_record)) return;
     connection.metadata = {records.back().id, records.back().version};
     write_store_metadata(path_, connection.metadata);
   }

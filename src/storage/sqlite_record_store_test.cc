@@ -858,6 +858,16 @@ TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
   EXPECT_EQ(last_synced_inode, status.st_ino);
 }
 
+TEST_F(SqliteRecordStoreTest, WriteOfOnlyClaimsLeavesTheMetadataUnchanged) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  store->write_records({*create_claim_record({2}, 1, 0)});
+  store->scrub_files();
+  EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
+  store->write_records({create_record(3), *create_claim_record({4}, 1, 0)});
+  EXPECT_EQ(read_store_metadata(path_).value().last_written_id, JobId{4});
+}
+
 TEST_F(SqliteRecordStoreTest, SyncsUnlessTheProcessHasDisabledDurability) {
   const auto read_synchronous_level = [this] {
     return sqlite::query_text(open_job_store_file(path_).get(), "PRAGMA synchronous");
