@@ -290,6 +290,8 @@ class ReplicatedJobService final : public JobService {
     record_server_.handle_view_update();
     catch_up_.update_attempt();
     anti_entropy_.handle_view_update();
+    membership_.add_capacities(replica_.get_capacities());
+    replica_.write_capacities(membership_.get_capacities());
     scheduler_.handle_view_update();
   }
 

@@ -29,6 +29,8 @@ class WorkerService final : public MemberService, private MemberHost {
   }
 
  private:
+  AdmissionQueue& get_admission_queue() override { return *admission_; }
+
   void replace_driver(const std::string& job_id, NodeId driver_id,
                       std::uint64_t attempt_id) override {
     request_driver_handover(environment_, *gatherer_, membership_, job_id,
@@ -84,6 +86,7 @@ class WorkerService final : public MemberService, private MemberHost {
   std::map<std::string, TimePoint> job_end_times_;
   Ballot ballot_;  // Of the coordinator under which job_end_times_ was filled.
   std::unique_ptr<Timer> query_timer_;
+  std::shared_ptr<AdmissionQueue> admission_ = std::make_shared<AdmissionQueue>(environment_);
   std::unique_ptr<MemberService> members_;
 };
 

@@ -23,11 +23,9 @@ SearchRequest apply_analysis_limit(SearchRequest request) {
 }  // namespace
 
 RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
-                       AnalysisLoad& analysis_load, SearchRequest request,
-                       std::function<void()> handle_end)
+                       SearchRequest request, std::function<void()> handle_end)
     : environment_(node.get_environment()),
       host_(host),
-      analysis_load_(analysis_load),
       request_(apply_analysis_limit(std::move(request))),
       handle_end_(std::move(handle_end)),
       driver_(std::make_shared<JobDriver>(node, host, exclusions, request_,
@@ -38,14 +36,8 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
   }
 }
 
-// The members of an earlier driver's search wait for this node, so only a new job is deferred.
 void RunningJob::start_job() {
-  constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
-  start_timer_ = nullptr;
-  if (request_.searched_outcome) return start_analysis();
-  if (!analysis_load_.is_admission_closed || request_.earlier_driver_count > 0)
-    return driver_->start_job();
-  start_timer_ = environment_.clock->start_timer(kAdmissionInterval, [this] { start_job(); });
+  request_.searched_outcome ? start_analysis() : driver_->start_job();
 }
 
 SearchProgress RunningJob::get_search_progress() const {
@@ -54,9 +46,7 @@ SearchProgress RunningJob::get_search_progress() const {
     progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
     progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
   }
-  if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
-    progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
-  }
+  if (analysis_ && analysis_->is_waiting()) progress.waiting_reason = kAdmissionReason;
   return progress;
 }
 
@@ -103,13 +93,16 @@ void RunningJob::start_analysis() {
   };
   auto run_slice = [task_time = driver_->get_task_time(), &clock = *environment_.clock](
                        const std::function<void()>& work) { task_time->run_task(clock, work); };
+  auto release_thread = [claim = request_.claim] {
+    claim->update_grant(
+        {claim->get_demand().phase, claim->get_demand().memory_bytes, 0, /*is_idle=*/true});
+  };
   analysis_.emplace(
-      environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
-      AnalysisTask::Callbacks{
-          std::move(complete_job), std::bind_front(&RunningJob::handle_analysis_failure, this),
-          [this] { host_.release_slot(request_.job_id); }, std::move(run_slice)},
-      request_.priority);
-  if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
+      environment_, host_.get_admission_queue(), request_.rank, request_.canonical_puzzle,
+      request_.searched_outcome->result,
+      AnalysisTask::Callbacks{std::move(complete_job),
+                              std::bind_front(&RunningJob::handle_analysis_failure, this),
+                              std::move(release_thread), std::move(run_slice)});
 }
 
 // An analysis that still runs stays, because its successor would start it again.

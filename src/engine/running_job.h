@@ -15,8 +15,8 @@ namespace neroli {
 class RunningJob {
  public:
   // `handle_end` runs just before the host learns the outcome, and may destroy this object.
-  RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
-             AnalysisLoad& analysis_load, SearchRequest request, std::function<void()> handle_end);
+  RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
+             std::function<void()> handle_end);
 
   void start_job();
   [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
@@ -41,15 +41,13 @@ class RunningJob {
 
   Environment& environment_;
   SearchHost& host_;
-  AnalysisLoad& analysis_load_;
   SearchRequest request_;
   std::function<void()> handle_end_;
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
-  Duration checked_running_time_{};     // At the last hand_over_blocked_analysis.
-  int blocked_check_count_ = 0;         // Its calls since that time has changed.
-  std::unique_ptr<Timer> start_timer_;  // While an analysis needs the node to itself.
+  Duration checked_running_time_{};  // At the last hand_over_blocked_analysis.
+  int blocked_check_count_ = 0;      // Its calls since that time has changed.
   std::unique_ptr<Timer> time_limit_timer_;
 };
 

@@ -74,16 +74,16 @@ class NodeSearchService : public SearchService {
             [&host] { return host.list_live_nodes(); }) {
     node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
       wire::LeaveReply reply;
+      const std::optional<DriverState> state = host_.get_driver_state(job_id);
       reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id) ||
-                          host_.get_driver_state(job_id) == DriverState::kOversized);
-      reply.set_is_needed(handle_leave(job_id, node_id));
+                          state == DriverState::kOversized || state == DriverState::kHandedOver);
+      reply.set_is_needed(state == DriverState::kHandedOver || handle_leave(job_id, node_id));
       return reply;
     });
     node_.set_hang_handler([this] {
       for (auto& [job_id, job] : jobs_) job.hand_over_blocked_analysis();
     });
     node_.set_readiness_check([&host](NodeId node_id) { return host.is_node_ready(node_id); });
-    node_.set_reservation_check([this] { return analysis_load_.is_admission_closed; });
   }
 
   void start_search(SearchRequest request) override {
@@ -101,8 +101,7 @@ class NodeSearchService : public SearchService {
       if (jobs_.at(job_id).get_driver()->has_used_share()) add_commit_deadline(job_id);
       jobs_.erase(job_id);
     };
-    jobs_.try_emplace(job_id, node_, host_, exclusions_, analysis_load_, std::move(request),
-                      erase_job);
+    jobs_.try_emplace(job_id, node_, host_, exclusions_, std::move(request), erase_job);
     jobs_.at(job_id).start_job();
   }
 
@@ -118,6 +117,7 @@ class NodeSearchService : public SearchService {
             [this](const std::string& job_id) {
               return handle_leave(job_id, node_.get_resources().node_id);
             },
+        .find_driver_id = std::bind_front(&SearchHost::find_driver_id, &host_),
         .has_pending_analysis = [this] { return has_pending_analysis(); },
         .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
     planned_stop_ =
@@ -204,7 +204,6 @@ class NodeSearchService : public SearchService {
   NodeMemberService members_;
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
-  AnalysisLoad analysis_load_{[this] { return node_.get_resources().steppers->has_steppers(); }};
   std::map<std::string, RunningJob> jobs_;
   std::set<std::string> awaited_job_ids_;              // By a node that stops.
   std::map<std::string, TimePoint> commit_deadlines_;  // By recently ended large job.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <memory>
+#include "jobs/admission_queue.h"
 #include "jobs/job_options.h"
 #include "jobs/recovery_policy.h"
 #include "jobs/search_outcome.h"
@@ -24,13 +25,16 @@ struct SearchRequest {
   std::optional<NodeId> lost_driver_id = std::nullopt;
   // Not null if the previous driver has finished the search, so that only the analysis remains.
   std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
-  int priority = 0;  // A JobPriority.
+  JobRank rank{};
+  // The grant under which the job has started. The host releases it when the search ends.
+  std::shared_ptr<AdmissionClaim> claim = nullptr;
 };
 
 // What a job that has outgrown one core asks for.
 struct ShareDemand {
   std::uint32_t useful_machine_count = 1;  // More machines would not shorten its current depths.
   std::vector<NodeId> preferred_ids;       // It uses a prefix of these without a new attempt.
+  std::uint64_t min_capacity_bytes = 0;    // A smaller machine cannot hold its tables.
   bool operator==(const ShareDemand&) const = default;
 };
 
@@ -68,6 +72,7 @@ class MemberHost {
                               std::uint64_t attempt_id) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
+  virtual AdmissionQueue& get_admission_queue() = 0;
 };
 
 // What the drivers also need, from the node's scheduler.
@@ -81,13 +86,13 @@ class SearchHost : public MemberHost {
   virtual std::vector<NodeCondition> list_node_conditions() = 0;
   // Returns std::nullopt unless the job's record names this process, or it is committing one.
   virtual std::optional<DriverState> get_driver_state(const std::string& job_id) = 0;
+  // Returns the node that the record of an unfinished job names.
+  virtual std::optional<NodeId> find_driver_id(const std::string& job_id) = 0;
   // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
   // the end of the search.
   virtual void request_share(const std::string& job_id, ShareDemand demand,
                              ShareHandler on_share) = 0;
   virtual void release_share(const std::string& job_id) = 0;
-  // Lets another search start, because the rest of this one is a large analysis.
-  virtual void release_slot(const std::string& job_id) = 0;
   // Asks one of `successor_ids`, or any ready node if that is empty, to drive the job in place of
   // this node. It analyzes `outcome`, or resumes the search if that is null. The request may have
   // no effect.

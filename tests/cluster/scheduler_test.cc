@@ -10,6 +10,14 @@ namespace {
 
 using testing::SizeIs;
 
+// Declares, as the engine does, that the search waits for a share.
+void release_thread(const StartedSearch& search) {
+  PhaseDemand demand = search.request.claim->get_demand();
+  demand.thread_count = 0;
+  demand.is_idle = true;
+  search.request.claim->update_grant(demand);
+}
+
 TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
   TestCluster cluster(40);
   cluster.solve_pack(7, create_pack("small", 1000));
@@ -34,7 +42,7 @@ TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
   const std::size_t slot_count = cluster.searches.size();
   ASSERT_LT(slot_count, 10);
   EXPECT_EQ(get_value(cluster.get_job(0, jobs.back().id)).state, JobState::kQueued);
-  cluster.get_host(0).request_share(jobs[0].id, {}, [](const MachineShare&) {});
+  release_thread(cluster.searches[0]);
   cluster.get_search(0).complete_search(jobs[1].id);
   cluster.simulator.run_for(1s);
   ASSERT_EQ(cluster.searches.size(), slot_count + 2);
@@ -43,27 +51,36 @@ TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
   }
 }
 
+TEST(SchedulerTest, LargeSearchesLeaveTheirThreadsToLaterJobs) {
+  TestCluster cluster(1);
+  for (std::size_t index = 0; index < 200; ++index) {
+    cluster.submit_job(0, "held" + std::to_string(index));
+    cluster.simulator.run_for(100ms);
+    ASSERT_EQ(cluster.searches.size(), index + 1);
+    release_thread(cluster.searches.back());
+  }
+}
+
 TEST(SchedulerTest, SearchesThatHavePassedTheQueueDelayOnlyTheirSizeClass) {
   TestCluster cluster(1);
-  const auto request_share = [&](const std::string& id) {
-    cluster.get_host(0).request_share(id, {}, [](const MachineShare&) {});
-  };
   const auto submit_job = [&](const std::string& position_count) {
     const std::string id = cluster.submit_job(0, "held positions=" + position_count).id;
     cluster.simulator.run_for(1s);
-    if (get_value(cluster.get_job(0, id)).state != JobState::kRunning) return false;
-    request_share(id);
-    return true;
+    return get_value(cluster.get_job(0, id)).state == JobState::kRunning;
   };
-  request_share(cluster.submit_job(0, "held").id);
+  ASSERT_TRUE(submit_job("1e12"));
+  release_thread(cluster.searches.back());
   for (int index = 0; index < 20; ++index) cluster.submit_job(0, "held" + std::to_string(index));
   for (const char* const position_count : {"3e7", "1e6", "1e5", "4e6"}) {
     SCOPED_TRACE(position_count);
     EXPECT_TRUE(submit_job(position_count));
     EXPECT_TRUE(submit_job(position_count));
     EXPECT_FALSE(submit_job(position_count));
+    release_thread(cluster.searches.back());
+    const std::size_t search_count = cluster.searches.size();
+    cluster.simulator.run_for(1s);
+    EXPECT_EQ(cluster.searches.size(), search_count + 1);
   }
-  EXPECT_FALSE(submit_job("1e8"));
 }
 
 TEST(SchedulerTest, APausedDriverReplacesTheSnapshotProgressOfACancellation) {

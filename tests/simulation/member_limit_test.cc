@@ -134,31 +134,28 @@ TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
   EXPECT_TRUE(ended.outcome->analysis);
 }
 
-TEST(MemberLimitTest, AnOversizedJobFailsIfTheAbsentNodeNeverReturns) {
+TEST(MemberLimitTest, AnOversizedJobWaitsOnlyForALargerNodeAlsoAfterARestartOfAllOthers) {
   const SolvedPuzzle lot = create_open_lot();
   for (const bool analyze : {true, false}) {
-    for (const bool is_capacity_known : {true, false}) {
-      SCOPED_TRACE(testing::Message()
-                   << "analyze=" << analyze << " is_capacity_known=" << is_capacity_known);
+    for (const bool is_larger : {true, false}) {
+      SCOPED_TRACE(testing::Message() << "analyze=" << analyze << " is_larger=" << is_larger);
       Scenario scenario = create_large_job_scenario(3, 1);
       const std::size_t capacity_bytes = analyze ? 1'000'000 : 100'000;
       scenario.memory_capacities = {{0, capacity_bytes}, {1, capacity_bytes}};
-      if (!is_capacity_known) scenario.memory_capacities[2] = capacity_bytes;
+      if (!is_larger) scenario.memory_capacities[2] = capacity_bytes;
       LargeJob job(scenario, analyze ? lot : get_large_job_puzzle());
       Simulator& simulator = job.cluster.simulator;
       simulator.run_for(5s);
-      simulator.crash_node(2);
-      if (!is_capacity_known) {
-        for (const NodeId node_id : {0, 1}) simulator.crash_node(node_id);
-        for (const NodeId node_id : {0, 1}) simulator.start_node(node_id);
-      }
+      for (const NodeId node_id : {0, 1, 2}) simulator.crash_node(node_id);
+      for (const NodeId node_id : {0, 1}) simulator.start_node(node_id);
       simulator.run_for(10s);
       job.submit_job(0, analyze ? JobOptions{.analyze = true}
                                 : JobOptions{.representation = RepresentationKind::kMatrices});
       simulator.run_for(9min);
-      EXPECT_FALSE(job.wait_for_job(1, [](const Job&) { return true; }).has_ended());
+      EXPECT_EQ(job.wait_for_job(1, [](const Job&) { return true; }).has_ended(), !is_larger);
       simulator.run_for(1min);
-      EXPECT_THAT(job.wait_for_end(1).error, ::testing::HasSubstr("10 minutes for node 2;"));
+      EXPECT_EQ(job.wait_for_end(1).error.find("10 minutes for node 2;") != std::string::npos,
+                is_larger);
     }
   }
 }

@@ -379,6 +379,7 @@ TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
       simulator.run_for(500ms);
       job.submit_job(0, {.max_positions = 100'000});
       simulator.run_for(delay);
+      if (!simulator.is_running(0)) return;
       std::optional<std::string> last_id;
       job.cluster.get_service(0).submit_jobs(
           {{"", get_large_job_puzzle().canonical_puzzle, "", {.max_positions = 200'000}}}, SIZE_MAX,

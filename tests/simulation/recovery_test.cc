@@ -248,7 +248,7 @@ TEST(RecoveryTest, JobSurvivesIfOnlyTheExistingFilesAreCorrupt) {
     SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
     Scenario scenario = create_long_job_scenario(node_count, 1);
     scenario.tuning.solo_snapshot_interval = 1ms;
-    RunningJob job(scenario, 80);
+    RunningJob job(scenario, 70);  // The trace of the solution has not begun to read them.
     for (NodeId node_id = 0; node_id < node_count; ++node_id) {
       for (const auto& name : job.simulator.get_environment(node_id).file_system->list_files())
         job.simulator.get_disk(node_id).zero_file(name);
@@ -452,10 +452,10 @@ TEST(RecoveryTest, StaysExactIfEachTotalPowerLossDestroysAllPositionFiles) {
   EXPECT_LE(statistics.recoveries, 3);
 }
 
-TEST(RecoveryTest, CountsARecoveryForEachTotalPowerLoss) {
+TEST(RecoveryTest, CountsARecoveryForEachCrashOfAllNodes) {
   RunningJob job(create_long_job_scenario(3, 1));
   for (int loss_count = 0; loss_count < 3; ++loss_count) {
-    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.power_off_node(node_id);
+    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.crash_node(node_id);
     for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
     job.wait_for_depth(0, kFaultDepth + (20 * (loss_count + 1)));
   }

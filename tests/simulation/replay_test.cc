@@ -269,7 +269,7 @@ TEST(ReplayTest, FallbackToPositionsSurvivesATotalPowerLoss) {
       [&] { return job.count_probes("engine.fall_back_to_positions") > 0; }, 1h));
   job.simulator.run_for(1s);
   job.wait_for_depth(0, 30);
-  job.simulator.run_for(15s);
+  job.simulator.run_for(25s);  // Slow writes stretch snapshot_interval, and precede the sync.
   restart_all_nodes(job);
   EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 30);
   job.verify_result(0);

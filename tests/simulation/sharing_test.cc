@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <tuple>
@@ -182,8 +181,7 @@ TEST(SharingTest, WorkersThatCannotHoldThePlanOfOneJobGoToAnother) {
   const Job first = job.wait_for_depth(0, 0);
   ASSERT_FALSE(first.has_ended());
   ASSERT_LE(first.progress.value().node_count, 3);
-  // Expected failure: the workers stay in the share of the first job.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(low_priority_width, 5), "low_priority_width");
+  EXPECT_GE(low_priority_width, 5);
 }
 
 TEST(SharingTest, DriverThatCannotReachTheCoordinatorPassesItsJobOn) {

@@ -188,6 +188,7 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
   }
   Contact& contact = contacts_[node];
   contact.time = environment_.clock->get_time();
+  contact.capacity_bytes = message.capacity_bytes();
   if (std::exchange(contact.boot_id, reply.boot_id) == reply.boot_id &&
       observations_[node].state == NodeState::kDead) {
     contact.flapping_until = contact.time + kFlappingPeriod;

@@ -62,6 +62,11 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // Lists `worker` until it has been silent for a few seconds.
   void add_worker(const Worker& worker);
+  // Returns UINT64_MAX if the machine has not replied.
+  [[nodiscard]] std::uint64_t get_capacity_bytes(NodeId machine_id) const {
+    const auto contact = contacts_.find(machine_id);
+    return contact != contacts_.end() ? contact->second.capacity_bytes : UINT64_MAX;
+  }
   void set_useful_machine_count(std::uint32_t count) { useful_machine_count_ = count; }
 
   // Sends the next heartbeat early, at a bounded rate. The first call starts the heartbeats.
@@ -82,6 +87,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
     BootId boot_id = 0;
     TimePoint time;
     TimePoint flapping_until = TimePoint::min();
+    std::uint64_t capacity_bytes = UINT64_MAX;
   };
   struct Round {
     std::uint64_t sequence = 0;

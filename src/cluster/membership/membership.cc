@@ -154,6 +154,12 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   return reply;
 }
 
+void Membership::add_capacities(const std::vector<std::uint64_t>& capacities) {
+  for (std::size_t node = 0; node < std::min(capacities.size(), capacities_.size()); ++node) {
+    if (capacities_[node] == 0) capacities_[node] = capacities[node];
+  }
+}
+
 bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbeat) {
   const Ballot ballot = decode_ballot(heartbeat.ballot());
   max_term_ = std::max(max_term_, ballot.term);

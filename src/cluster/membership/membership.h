@@ -65,6 +65,13 @@ class Membership {
   [[nodiscard]] std::uint64_t get_max_queued_bytes() const;
   // Returns the last known memory capacity of each node, live or not, or 0 if there is none.
   [[nodiscard]] const std::vector<std::uint64_t>& get_capacities() const { return capacities_; }
+  // Takes the capacities that are unknown from those of an earlier process.
+  void add_capacities(const std::vector<std::uint64_t>& capacities);
+  // Returns the capacity of a node or worker. It is UINT64_MAX unless this node coordinates and
+  // knows it.
+  [[nodiscard]] std::uint64_t get_machine_capacity(NodeId machine_id) const {
+    return coordinator_ ? coordinator_->get_capacity_bytes(machine_id) : UINT64_MAX;
+  }
 
  private:
   wire::MembershipReply handle_request(NodeId origin, const wire::MembershipRequest& request);

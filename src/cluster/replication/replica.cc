@@ -57,6 +57,7 @@ void Replica::finish_load(StoreContents contents) {
   if (!has_index_) state_.has_complete_history = contents.state.has_complete_history;
   if (has_lost_data) state_.has_complete_history = false;
   state_.boot_table.merge_table(expected_table);
+  state_.capacities = contents.state.capacities;
   set_synced_state(std::move(contents.state));
   has_corrupt_store_ = contents.has_corrupt_store;
   index_ = std::move(contents.index);
@@ -129,6 +130,12 @@ void Replica::resume_dropped_jobs() {
 
 bool Replica::is_empty() const {
   return index_.get_record_count() == 0 && state_.boot_table.is_empty();
+}
+
+void Replica::write_capacities(const std::vector<std::uint64_t>& capacities) {
+  if (!is_ready() || capacities == state_.capacities) return;
+  state_.capacities = capacities;
+  sync_state([](bool /*is_synced*/) {});
 }
 
 void Replica::write_mark(SyncCallback callback) {

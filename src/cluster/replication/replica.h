@@ -76,6 +76,12 @@ class Replica {
   [[nodiscard]] const BootTable& get_boot_table() const { return synced_state_.boot_table; }
   [[nodiscard]] std::uint64_t get_boot_digest() const { return boot_digest_; }
 
+  [[nodiscard]] const std::vector<std::uint64_t>& get_capacities() const {
+    return state_.capacities;
+  }
+  // Does nothing unless the replica is ready.
+  void write_capacities(const std::vector<std::uint64_t>& capacities);
+
   // The callbacks of these three methods can run inside the call.
   void write_mark(SyncCallback callback);
   // Raises this node's boot record. With `is_bootstrap`, the same write marks the store.

@@ -20,21 +20,23 @@ std::uint64_t compute_state_checksum(wire::ReplicaState message) {
   return compute_record_digest(message.SerializeAsString());
 }
 
-std::string encode_replica_state(const BootTable& boot_table) {
+std::string encode_replica_state(const ReplicaState& state) {
   wire::ReplicaState message;
-  *message.mutable_boot_records() = boot_table.encode_records();
+  *message.mutable_boot_records() = state.boot_table.encode_records();
+  message.mutable_capacities()->Assign(state.capacities.begin(), state.capacities.end());
   message.set_checksum(compute_state_checksum(message));
   return message.SerializeAsString();
 }
 
 // Returns no boot records if `bytes` are empty or corrupt.
-BootTable decode_replica_state(const std::string& bytes, std::size_t node_count) {
+ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_count) {
   auto message = parse_message<wire::ReplicaState>(bytes);
   if (!bytes.empty() && message.checksum() != compute_state_checksum(message)) {
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
-  return BootTable(node_count).overlay_records(message.boot_records());
+  return {.boot_table = BootTable(node_count).overlay_records(message.boot_records()),
+          .capacities = {message.capacities().begin(), message.capacities().end()}};
 }
 
 // A store matches its note if each of its digests is that of either element.
@@ -78,10 +80,10 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
     if (record->version.state == RecordState::kSubmitted)
       contents.unfinished_records.push_back(record);
   });
-  BootTable& boot_table = contents.state.boot_table;
-  boot_table = decode_replica_state(store.read_replica_state().value_or(""), node_count);
-  contents.state.has_complete_history = matches_note(
-      {contents.index.get_root_digest(), boot_table.compute_digest()}, store.read_note());
+  contents.state = decode_replica_state(store.read_replica_state().value_or(""), node_count);
+  contents.state.has_complete_history =
+      matches_note({contents.index.get_root_digest(), contents.state.boot_table.compute_digest()},
+                   store.read_note());
   return contents;
 }
 
@@ -135,7 +137,7 @@ std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& up
   // Jobs end in about the order of their submission, so their later writes then share pages.
   std::ranges::sort(rows, {}, &StoredRecord::submitted_at_us);
   store.write_note(old_digests ? encode_note({*old_digests, new_digests}) : "");
-  if (update.state) store.write_replica_state(encode_replica_state(update.state->boot_table));
+  if (update.state) store.write_replica_state(encode_replica_state(*update.state));
   for (const JobId& id : update.erased_ids) store.erase_record(id);
   if (!rows.empty()) store.write_records(rows);
   if (old_digests) store.write_note(encode_note({new_digests, new_digests}));

@@ -20,6 +20,8 @@ struct ReplicaState {
   // store cannot show that it is current, so the mark is persisted only as the store's note.
   bool has_complete_history = false;
   BootTable boot_table;
+  std::vector<std::uint64_t> capacities =
+      {};  // See Membership::get_capacities. Only speed depends on them.
   bool operator==(const ReplicaState&) const = default;
 };
 

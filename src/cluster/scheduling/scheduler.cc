@@ -12,21 +12,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Searches beyond one per thread keep the threads busy between two depths.
-constexpr std::size_t kSearchesPerThread = 2;
-constexpr std::size_t kMinSearchCount = 4;
-// Large jobs leave their slots to others. Each keeps a frontier while it waits, so the jobs of a
-// pack get only this many of those slots.
-constexpr std::size_t kMaxExemptSearchCount = 64;
-// The searches of one size class that can start before the earlier jobs of the queue.
-constexpr std::size_t kPassingSearchCount = 2;
 // The queue is estimated once no search that started without an estimate has ended for this long.
 constexpr Duration kEstimateDelay = milliseconds(100);
 // The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
-// Twice the budget of can_start_search, so that a full node can take the searches of an equal one.
-constexpr std::size_t kHandoverCapacityDivisor = 3;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // A driver that cannot store an outcome for this long asks for a successor.
 constexpr Duration kDriverChangeDelay = milliseconds(10'000);
@@ -72,11 +62,15 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
       if (submission_time) found->second.submission_time = submission_time;
       return;
     }
-    const JobRank rank = compute_job_rank(*assignment->record);
-    jobs_.emplace(id, DrivenJob{assignment->record, rank, submission_time});
+    const stored::JobRecord fields = parse_fields(*assignment->record);
+    const JobRank rank{
+        {-fields.priority(), fields.is_in_pack()}, assignment->record->submitted_at_us, id};
+    DrivenJob& job =
+        jobs_.emplace(id, DrivenJob{assignment->record, rank, submission_time}).first->second;
+    unestimated_jobs_.emplace(rank.submitted_at_us, id);
+    request_start(job, JobPhase::kSearch);
     if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
-    queue_.add_job(rank);
-    return schedule_starts();
+    return;
   }
   if (found == jobs_.end()) return;
   DrivenJob& job = found->second;
@@ -101,12 +95,14 @@ void Scheduler::set_state(DrivenJob& job, DriverState state) {
   const JobId& id = job.rank.id;
   job.state = state;
   job.shortage = nullptr;
-  queue_.remove_job(job.rank);
-  handed_over_ids_.erase(id);
+  job.second_claim = nullptr;
+  if (job.claim && state != DriverState::kRunning)
+    std::exchange(job.claim, nullptr)->release_claim();
+  unestimated_jobs_.erase({job.rank.submitted_at_us, id});
   share_client_.release_share(id);
   running_ids_.erase(id);
   if (state == DriverState::kRunning) running_ids_.insert(id);
-  schedule_starts();
+  context_.metrics.running_search_count = running_ids_.size();
 }
 
 // Without an answer from this node, the cancelling node stores no progress or that of a snapshot.
@@ -152,7 +148,8 @@ void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_d
     found->second.searched_outcome = std::move(searched_outcome);
     if (is_new && awaits_invitation) {
       found->second.state = DriverState::kHandedOver;
-      handed_over_ids_.insert(record->id);
+      unestimated_jobs_.erase({found->second.rank.submitted_at_us, record->id});
+      request_start(found->second, JobPhase::kHandover);
     }
   }
   commit_record(record, {});
@@ -165,81 +162,24 @@ void Scheduler::handle_view_update() {
   assignments_.refresh_driven_jobs();
 }
 
-void Scheduler::record_search_count() {
-  context_.metrics.running_search_count = running_ids_.size();
-  std::size_t byte_count = 0;
-  for (const JobId& id : running_ids_) {
-    const StoredRecord& record = *jobs_.at(id).record;
-    byte_count += kSearchBytes + (kSearchBytesPerRecordByte *
-                                  (record.bytes.size() + record.summary.omitted_puzzle_bytes));
-  }
-  search_memory_.set_byte_count(byte_count);
+void Scheduler::request_start(DrivenJob& job, JobPhase phase) {
+  const bool is_second = job.claim != nullptr;
+  std::shared_ptr<AdmissionClaim>& claim = is_second ? job.second_claim : job.claim;
+  claim = std::make_shared<AdmissionClaim>(*admission_, job.rank);
+  const std::size_t record_bytes =
+      job.record->bytes.size() + job.record->summary.omitted_puzzle_bytes;
+  claim->request_grant({phase, kSearchBytes + (kSearchBytesPerRecordByte * record_bytes)},
+                       [this, &job] { start_job(job); });
 }
 
-// The SearchService must not be called from inside a SearchHost method.
-void Scheduler::schedule_starts() {
-  record_search_count();
-  if (start_timer_ || queue_.is_empty()) return;
-  start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
-}
-
-bool Scheduler::is_large_job(const JobId& id) const {
-  return share_client_.has_request(id) || jobs_.at(id).has_released_slot;
-}
-
-// The searches of a higher class do not count, so that a pack does not delay a single job.
-bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
-  std::size_t running_count = 0;
-  std::size_t waiting_count = 0;
-  std::size_t granted_count = 0;
-  for (const JobId& id : running_ids_) {
-    if (jobs_.at(id).rank.scheduling_class > scheduling_class) continue;
-    ++running_count;
-    if (is_large_job(id)) ++(share_client_.has_machines(id) ? granted_count : waiting_count);
-  }
-  const Environment& environment = context_.environment;
-  if (running_count < kMinSearchCount) return true;
-  if (search_memory_.get_byte_count() > environment.memory_accountant.get_capacity_bytes() / 6)
-    return false;
-  const std::size_t slot_count = std::max(
-      kMinSearchCount, kSearchesPerThread * environment.compute_executor->get_thread_count());
-  if (scheduling_class.is_in_pack) waiting_count = std::min(waiting_count, kMaxExemptSearchCount);
-  return running_count < slot_count + granted_count + waiting_count;
-}
-
-// A few jobs of each size class pass the queue, however many of other classes have started.
-// Those that wait for a share count, because they keep their memory.
-std::optional<JobRank> Scheduler::find_startable_job() const {
-  if (queue_.is_empty()) return std::nullopt;
-  if (const JobRank first = queue_.get_first_job(); can_start_search(first.scheduling_class))
-    return first;
-  for (SizeClass size_class = 0; size_class < SizeClass{kSizeClassLimits.size()}; ++size_class) {
-    const std::optional<JobRank> rank = queue_.find_first_job(size_class);
-    if (!rank) continue;
-    const std::size_t running_count = std::ranges::count_if(
-        running_ids_, [&](const JobId& id) { return jobs_.at(id).size_class == size_class; });
-    if (running_count < kPassingSearchCount) return rank;
-  }
-  return std::nullopt;
-}
-
-void Scheduler::start_searches() {
-  start_timer_.reset();
-  while (const std::optional<JobRank> rank = find_startable_job())
-    start_queued_job(jobs_.at(rank->id));
-  // A stopping driver cannot wait for a slot, and its part of the search would be lost.
-  const std::size_t max_byte_count =
-      context_.environment.memory_accountant.get_capacity_bytes() / kHandoverCapacityDivisor;
-  for (const JobId& id : std::exchange(handed_over_ids_, {})) {
-    if (search_memory_.get_byte_count() <= max_byte_count) start_queued_job(jobs_.at(id));
-  }
-  has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
+void Scheduler::handle_admission_pass() {
+  has_backlog_ = has_backlog_ || admission_->count_waiting(JobPhase::kSearch) >= kMinBacklogSize;
   estimate_queued_job();
 }
 
-void Scheduler::start_queued_job(DrivenJob& job) {
+void Scheduler::start_job(DrivenJob& job) {
   const JobId id = job.rank.id;
-  job.size_class = queue_.get_size_class(job.rank);
+  if (!job.claim->is_granted()) job.claim = std::move(job.second_claim);
   set_state(job, DriverState::kRunning);
   const stored::JobRecord fields = parse_fields(*job.record);
   ++context_.metrics.searches_started;
@@ -249,7 +189,8 @@ void Scheduler::start_queued_job(DrivenJob& job) {
                          .earlier_driver_count = fields.generation(),
                          .lost_driver_id = job.lost_driver_id,
                          .searched_outcome = std::move(job.searched_outcome),
-                         .priority = fields.priority()});
+                         .rank = job.rank,
+                         .claim = job.claim});
 }
 
 void Scheduler::hand_over_searches(std::function<void()> completion) {
@@ -264,9 +205,10 @@ void Scheduler::hand_over_searches(std::function<void()> completion) {
 
 // An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
 void Scheduler::estimate_queued_job() {
-  const std::optional<JobRank> rank = queue_.find_unestimated_job();
-  if (is_estimating_ || !rank ||
-      std::ranges::none_of(running_ids_, std::bind_front(&Scheduler::is_large_job, this)))
+  const auto is_large = [this](const JobId& id) {
+    return jobs_.at(id).claim->get_demand().thread_count == 0;
+  };
+  if (is_estimating_ || unestimated_jobs_.empty() || std::ranges::none_of(running_ids_, is_large))
     return;
   Clock& clock = *context_.environment.clock;
   if (const TimePoint now = clock.get_time(); now < next_estimate_time_) {
@@ -275,12 +217,18 @@ void Scheduler::estimate_queued_job() {
     return;
   }
   is_estimating_ = true;
-  search_->estimate_positions(parse_fields(*jobs_.at(rank->id).record).canonical_puzzle(),
-                              [this, rank = *rank](std::optional<double> position_count) {
-                                is_estimating_ = false;
-                                queue_.set_estimate(rank, position_count);
-                                schedule_starts();
-                              });
+  const auto entry = *unestimated_jobs_.rbegin();
+  const auto queue_by_forecast = [this, entry](std::optional<double> position_count) {
+    is_estimating_ = false;
+    if (unestimated_jobs_.erase(entry) == 0) return estimate_queued_job();
+    DrivenJob& job = jobs_.at(entry.second);
+    const JobPhase phase = classify_forecast(position_count);
+    if (phase == JobPhase::kHugeSearch && job.rank.scheduling_class.is_in_pack)
+      return estimate_queued_job();
+    request_start(job, phase);
+  };
+  search_->estimate_positions(parse_fields(*jobs_.at(entry.second).record).canonical_puzzle(),
+                              queue_by_forecast);
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {
@@ -299,26 +247,13 @@ bool Scheduler::is_node_ready(NodeId node_id) {
 
 void Scheduler::request_share(const std::string& job_id, ShareDemand demand,
                               ShareHandler on_share) {
-  const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || !running_ids_.contains(*id)) return;
-  const DrivenJob& job = jobs_.at(*id);
-  share_client_.request_share(job.rank, job.record->version.generation, demand,
-                              [this, on_share = std::move(on_share)](MachineShare share) {
-                                schedule_starts();
-                                on_share(std::move(share));
-                              });
-  schedule_starts();
+  if (const DrivenJob* job = find_job(job_id, DriverState::kRunning))
+    share_client_.request_share(job->rank, job->record->version.generation, demand,
+                                std::move(on_share));
 }
 
 void Scheduler::release_share(const std::string& job_id) {
   if (const std::optional<JobId> id = parse_job_id(job_id)) share_client_.release_share(*id);
-}
-
-void Scheduler::release_slot(const std::string& job_id) {
-  const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || !running_ids_.contains(*id)) return;
-  jobs_.at(*id).has_released_slot = true;
-  schedule_starts();
 }
 
 std::vector<NodeCondition> Scheduler::list_node_conditions() {
@@ -368,6 +303,11 @@ std::optional<DriverState> Scheduler::get_driver_state(const std::string& job_id
   if (!id) return std::nullopt;
   if (const auto found = jobs_.find(*id); found != jobs_.end()) return found->second.state;
   return uncommitted_ids_.contains(*id) ? std::optional(DriverState::kCommitting) : std::nullopt;
+}
+
+std::optional<NodeId> Scheduler::find_driver_id(const std::string& job_id) {
+  const auto* assignment = assignments_.find_assignment(parse_job_id(job_id).value_or(JobId{}));
+  return assignment != nullptr ? std::optional(assignment->driver.node_id) : std::nullopt;
 }
 
 void Scheduler::report_solution(const std::string& job_id, std::vector<Move> solution) {
@@ -430,16 +370,17 @@ void Scheduler::fail_job(DrivenJob& job, std::string error, const SearchProgress
 }
 
 stored::JobRecord Scheduler::finish_search(DrivenJob& job) {
+  const bool has_passed_queue = job.claim && job.claim->get_demand().phase >= JobPhase::kTinySearch;
   set_state(job, DriverState::kCommitting);
   stored::JobRecord fields = parse_fields(*job.record);
   const Clock& clock = *context_.environment.clock;
-  if (!job.size_class) next_estimate_time_ = clock.get_time() + kEstimateDelay;
+  if (!has_passed_queue) next_estimate_time_ = clock.get_time() + kEstimateDelay;
   const std::chrono::duration<double> elapsed =
       job.submission_time ? clock.get_time() - *job.submission_time
                           : clock.get_wall_time().time_since_epoch() -
                                 std::chrono::microseconds(fields.submitted_at_us());
   fields.set_elapsed_seconds(std::max(elapsed.count(), 0.0));
-  if (queue_.is_empty() &&
+  if (admission_->count_waiting(JobPhase::kSearch) == 0 &&
       std::ranges::all_of(running_ids_,
                           std::bind_front(&ShareClient::has_request, &share_client_))) {
     has_backlog_ = false;

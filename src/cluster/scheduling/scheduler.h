@@ -12,7 +12,6 @@
 #include "cluster/scheduling/assignments.h"
 
 #include "cluster/scheduling/driver_handover.h"
-#include "cluster/scheduling/job_queue.h"
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
@@ -21,8 +20,8 @@
 
 namespace neroli {
 
-// Runs the searches of the jobs whose records name this process as their driver, by JobRank and
-// a bounded number at a time, and commits those of their outcomes that `validator` accepts.
+// Runs the searches of the jobs whose records name this process as their driver, as its
+// AdmissionQueue grants them, and commits those of their outcomes that `validator` accepts.
 class Scheduler final : public SearchHost {
  public:
   Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
@@ -43,7 +42,7 @@ class Scheduler final : public SearchHost {
   bool is_node_ready(NodeId node_id) override;
   void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
   void release_share(const std::string& job_id) override;
-  void release_slot(const std::string& job_id) override;
+  AdmissionQueue& get_admission_queue() override { return *admission_; }
   std::vector<NodeCondition> list_node_conditions() override;
   void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
                      const SearchOutcome* outcome) override;
@@ -51,6 +50,7 @@ class Scheduler final : public SearchHost {
                       std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
   std::optional<DriverState> get_driver_state(const std::string& job_id) override;
+  std::optional<NodeId> find_driver_id(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
   void fail_search(const std::string& job_id, std::string error,
@@ -69,15 +69,15 @@ class Scheduler final : public SearchHost {
     JobRank rank;
     std::optional<TimePoint> submission_time;
     DriverState state = DriverState::kQueued;
-    std::unique_ptr<Shortage> shortage{};  // In kOversized.
+    std::shared_ptr<AdmissionClaim> claim{};         // Until the search has ended.
+    std::shared_ptr<AdmissionClaim> second_claim{};  // A queued job can also start in this phase.
+    std::unique_ptr<Shortage> shortage{};            // In kOversized.
     std::optional<NodeId> lost_driver_id{};
     std::shared_ptr<const SearchOutcome> searched_outcome{};
     bool is_committed = false;  // Of `record`.
     Record pending_outcome{};   // Waits for `is_committed`.
     std::optional<std::vector<Move>> solution{};
-    std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
-    bool has_released_slot = false;
-    std::optional<SizeClass> size_class{};         // From the start, if the queue has estimated it.
+    std::unique_ptr<Timer> solution_timer{};       // Until the commit of `solution` starts.
     std::unique_ptr<Timer> driver_change_timer{};  // From the end of the search.
   };
 
@@ -91,13 +91,10 @@ class Scheduler final : public SearchHost {
   DrivenJob* find_job(const std::string& job_id, DriverState state);
   // Releases what the job has held in its previous state.
   void set_state(DrivenJob& job, DriverState state);
-  void record_search_count();
-  void schedule_starts();
-  [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
-  [[nodiscard]] bool is_large_job(const JobId& id) const;
-  [[nodiscard]] std::optional<JobRank> find_startable_job() const;
-  void start_searches();
-  void start_queued_job(DrivenJob& job);
+  // Makes the job wait in `phase`, beside any other phase.
+  void request_start(DrivenJob& job, JobPhase phase);
+  void start_job(DrivenJob& job);
+  void handle_admission_pass();
   void estimate_queued_job();
   // Asks for a planned handover from this node.
   void request_successor(const JobId& id, HandoverRequest handover);
@@ -127,19 +124,18 @@ class Scheduler final : public SearchHost {
   ShareClient share_client_;
   ShareServer share_server_;
   DriverHandover handover_;
+  std::shared_ptr<AdmissionQueue> admission_ =
+      std::make_shared<AdmissionQueue>(context_.environment, [this] { handle_admission_pass(); });
   std::map<JobId, DrivenJob> jobs_;
   std::multiset<JobId> uncommitted_ids_;  // Of the records that this process is still writing.
-  JobQueue queue_;
-  std::set<JobId> handed_over_ids_;  // Queued jobs that need no slot at the next start_searches.
-  std::set<JobId> running_ids_;      // The jobs in kRunning.
+  std::set<std::pair<std::int64_t, JobId>> unestimated_jobs_;  // In kQueued, by submitted_at_us.
+  std::set<JobId> running_ids_;                                // The jobs in kRunning.
   // For the outcomes and histograms of the jobs in kOversized.
   MemoryAccountant oversized_budget_{context_.environment.memory_accountant.get_capacity_bytes() /
                                      16};
   std::unique_ptr<Timer> oversized_timer_;
   std::map<JobId, SearchProgress> reported_progress_;  // The last of get_progress, for `jobs_`.
-  MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
-  std::unique_ptr<Timer> start_timer_;
   bool is_estimating_ = false;
   TimePoint next_estimate_time_ = TimePoint::min();
   std::unique_ptr<Timer> estimate_timer_;

@@ -23,6 +23,7 @@ void ShareClient::request_share(const JobRank& rank, std::uint32_t generation,
   message.set_submitted_at_us(rank.submitted_at_us);
   message.set_useful_machine_count(demand.useful_machine_count);
   message.mutable_preferred_ids()->Assign(demand.preferred_ids.begin(), demand.preferred_ids.end());
+  message.set_min_capacity_bytes(demand.min_capacity_bytes);
   schedule_send({});
 }
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "cluster/membership/membership.h"
-#include "cluster/scheduling/job_rank.h"
+#include "jobs/job_rank.h"
 #include "jobs/search_service.h"
 
 namespace neroli {

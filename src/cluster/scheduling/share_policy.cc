@@ -17,11 +17,12 @@ struct Recipient {
   std::size_t weight = 1;
   std::size_t useful_count = 0;
   std::size_t held_count = 0;
+  std::size_t max_count = 0;  // The machines that are large enough.
 };
 
-Recipient describe_recipient(const ShareClaim& claim) {
+Recipient describe_recipient(const ShareClaim& claim, std::size_t max_count) {
   return {std::size_t{1} << (2 * (1 - claim.rank.scheduling_class.negated_priority)),
-          claim.demand.useful_machine_count, claim.machine_ids.size()};
+          claim.demand.useful_machine_count, claim.machine_ids.size(), max_count};
 }
 
 // Returns one count per recipient. An earlier recipient wins a tie.
@@ -37,22 +38,22 @@ std::vector<std::size_t> divide_machines(const std::vector<Recipient>& recipient
   };
   std::set<decltype(compute_key(0))> queue;
   for (std::size_t index = 0; index < recipients.size(); ++index) queue.insert(compute_key(index));
-  for (; machine_count > 0; --machine_count) {
+  for (; machine_count > 0 && !queue.empty(); --machine_count) {
     const std::size_t index = std::get<std::size_t>(queue.extract(queue.begin()).value());
-    ++counts[index];
-    queue.insert(compute_key(index));
+    if (++counts[index] < recipients[index].max_count) queue.insert(compute_key(index));
   }
   return counts;
 }
 
 // Precondition: `claims` is sorted by class, and is not empty, and machine_count > 0.
 std::vector<std::size_t> compute_share_sizes(const std::vector<ShareClaim*>& claims,
+                                             const std::vector<std::size_t>& max_counts,
                                              std::size_t machine_count) {
   std::vector<Recipient> groups;
   std::vector<std::vector<Recipient>> jobs_by_group;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     const SchedulingClass own_class = claims[index]->rank.scheduling_class;
-    const Recipient job = describe_recipient(*claims[index]);
+    const Recipient job = describe_recipient(*claims[index], max_counts[index]);
     if (index == 0 || !own_class.is_in_pack ||
         own_class != claims[index - 1]->rank.scheduling_class) {
       groups.push_back({.weight = job.weight});
@@ -60,6 +61,7 @@ std::vector<std::size_t> compute_share_sizes(const std::vector<ShareClaim*>& cla
     }
     groups.back().useful_count += job.useful_count;
     groups.back().held_count += job.held_count;
+    groups.back().max_count = std::max(groups.back().max_count, job.max_count);
     jobs_by_group.back().push_back(job);
   }
   std::vector<std::size_t> group_sizes = divide_machines(groups, machine_count);
@@ -85,7 +87,8 @@ std::vector<NodeId> list_held_machines(const ShareClaim& claim) {
 
 }  // namespace
 
-void allocate_shares(std::vector<ShareClaim*>& claims, const std::vector<NodeId>& live_ids) {
+void allocate_shares(std::vector<ShareClaim*>& claims, const std::vector<NodeId>& live_ids,
+                     const std::function<std::uint64_t(NodeId)>& get_capacity) {
   if (claims.empty() || live_ids.empty()) return;
   std::set<NodeId> free_ids(live_ids.begin(), live_ids.end());
   // A job that has lost its last machine does not displace a running one.
@@ -95,28 +98,45 @@ void allocate_shares(std::vector<ShareClaim*>& claims, const std::vector<NodeId>
   std::ranges::sort(claims, {}, [](const ShareClaim* claim) {
     return std::tuple(claim->rank.scheduling_class, claim->machine_ids.empty(), claim->rank);
   });
-  const std::vector<std::size_t> sizes = compute_share_sizes(claims, live_ids.size());
-  std::vector<std::vector<NodeId>> shares(claims.size());
+  std::vector<std::uint64_t> capacities;
+  std::ranges::transform(live_ids, std::back_inserter(capacities), get_capacity);
+  std::ranges::sort(capacities);
+  std::vector<std::size_t> max_counts;
+  const auto get_min_capacity = [&](std::size_t index) {
+    return std::min(claims[index]->demand.min_capacity_bytes, capacities.back());
+  };
+  for (std::size_t index = 0; index < claims.size(); ++index)
+    max_counts.push_back(capacities.end() -
+                         std::ranges::lower_bound(capacities, get_min_capacity(index)));
+  const std::vector<std::size_t> sizes = compute_share_sizes(claims, max_counts, live_ids.size());
+  std::vector<std::set<NodeId>> shares(claims.size());
 
-  const auto assign_free_machines = [&](const auto& list_candidates) {
+  const auto assign_free_machines = [&](bool is_restricted, const auto& list_candidates) {
     for (std::size_t index = 0; index < claims.size(); ++index) {
-      if (shares[index].size() == sizes[index]) continue;
+      if (shares[index].size() == sizes[index] ||
+          is_restricted != (max_counts[index] < live_ids.size()))
+        continue;
       for (const NodeId id : list_candidates(*claims[index])) {
-        if (shares[index].size() < sizes[index] && free_ids.erase(id) > 0)
-          shares[index].push_back(id);
+        if (shares[index].size() < sizes[index] &&
+            (!is_restricted || get_capacity(id) >= get_min_capacity(index)) &&
+            !shares[index].contains(id) && free_ids.erase(id) > 0)
+          shares[index].insert(id);
       }
     }
   };
   // Each further pass assigns the machines again.
   for (std::size_t pass = 0; pass < kMinConcurrentJobCount; ++pass) {
-    assign_free_machines(list_held_machines);
-    assign_free_machines([](const ShareClaim& claim) { return claim.demand.preferred_ids; });
-    assign_free_machines([&](const ShareClaim& /*claim*/) -> const auto& { return live_ids; });
+    for (const bool is_restricted : {true, false}) {
+      assign_free_machines(is_restricted, list_held_machines);
+      assign_free_machines(is_restricted,
+                           [](const ShareClaim& claim) { return claim.demand.preferred_ids; });
+      assign_free_machines(is_restricted,
+                           [&](const ShareClaim& /*claim*/) -> const auto& { return live_ids; });
+    }
     free_ids.insert(live_ids.begin(), live_ids.end());
   }
   for (std::size_t index = 0; index < claims.size(); ++index) {
-    std::ranges::sort(shares[index]);
-    claims[index]->machine_ids = std::move(shares[index]);
+    claims[index]->machine_ids.assign(shares[index].begin(), shares[index].end());
   }
 }
 

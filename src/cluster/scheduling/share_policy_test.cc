@@ -18,14 +18,14 @@ class SharePolicyTest : public testing::Test {
         ShareClaim{{scheduling_class, std::ssize(claims_)}, 0, {useful_count, {}}, {}});
   }
 
-  // Returns the size of each share, in the order of add_claim.
+  // Returns the size of each share, in the order of add_claim. A machine's capacity equals its ID.
   std::vector<std::size_t> allocate_machines(std::size_t machine_count) {
     std::vector<NodeId> live_ids(machine_count);
     std::iota(live_ids.begin(), live_ids.end(), 0);
     std::vector<ShareClaim*> pointers;
     pointers.reserve(claims_.size());
     for (ShareClaim& claim : claims_) pointers.push_back(&claim);
-    allocate_shares(pointers, live_ids);
+    allocate_shares(pointers, live_ids, [](NodeId machine_id) { return machine_id; });
     std::vector<std::size_t> sizes;
     std::set<NodeId> assigned_ids;
     for (const ShareClaim& claim : claims_) {
@@ -81,6 +81,16 @@ TEST_F(SharePolicyTest, RunsThreeJobsOfTheHighestPriorityOnOneMachine) {
   EXPECT_THAT(allocate_machines(1), ElementsAre(0, 1));
   for (int index = 0; index < 3; ++index) add_claim(100);
   EXPECT_THAT(allocate_machines(1), ElementsAre(0, 1, 1, 1, 0));
+}
+
+TEST_F(SharePolicyTest, MachinesThatAreTooSmallForOneJobGoToAnother) {
+  const ShareClaim& second = add_claim(100);
+  allocate_machines(8);
+  ShareClaim& first = add_claim(100, {.negated_priority = -1});
+  first.demand.min_capacity_bytes = 6;
+  allocate_machines(8);
+  EXPECT_THAT(first.machine_ids, ElementsAre(6, 7));
+  EXPECT_THAT(second.machine_ids, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 }  // namespace

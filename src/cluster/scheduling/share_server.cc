@@ -63,7 +63,8 @@ bool ShareServer::apply_request(NodeId driver_id, std::uint64_t sequence,
     claim.machine_ids.assign(request.share().machine_ids().begin(),
                              request.share().machine_ids().end());
   const ShareDemand demand{std::max(request.useful_machine_count(), 1U),
-                           {request.preferred_ids().begin(), request.preferred_ids().end()}};
+                           {request.preferred_ids().begin(), request.preferred_ids().end()},
+                           request.min_capacity_bytes()};
   const std::string held_share = request.share().SerializeAsString();
   const bool has_new_demand = std::exchange(claim.demand, demand) != demand;
   return std::exchange(entry.sent_share, held_share) != held_share || has_new_demand || is_new;
@@ -89,7 +90,8 @@ void ShareServer::send_changed_shares() {
     useful_count += entry.claim.demand.useful_machine_count;
   }
   membership_.set_useful_machine_count(useful_count);
-  allocate_shares(claims, membership_.list_search_machines());
+  allocate_shares(claims, membership_.list_search_machines(),
+                  std::bind_front(&Membership::get_machine_capacity, &membership_));
 
   std::map<NodeId, wire::SchedulerRequest> messages;
   for (const ShareClaim* claim : claims) {

@@ -50,6 +50,7 @@ void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0); 
 
 void JobDriver::stop_job() {
   timer_ = nullptr;
+  is_parked_ = must_save_search_ = false;
   end_attempt();
   release_share();
 }
@@ -65,6 +66,8 @@ SearchProgress JobDriver::get_progress() const {
   progress.waiting_reason = is_waiting_for_tables_
                                 ? "other jobs are using the memory for the plans of bit matrices"
                                 : waiting_reason_;
+  if (attempt_ && attempt_->member->is_waiting_for_admission())
+    progress.waiting_reason = kAdmissionReason;
   return progress;
 }
 
@@ -192,6 +195,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   invite_missing_nodes();
   if (!share_.must_wait(state) || !leaving_ids_.empty()) return true;
   wait_for_share([this] { attempt_->member->resume(); });
+  if (park_search()) return false;
   if (state.members_size() > 1) schedule_pause_notification(kPauseNotificationDelay);
   return false;
 }

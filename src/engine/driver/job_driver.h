@@ -23,6 +23,9 @@
 
 namespace neroli {
 
+inline constexpr const char* kAdmissionReason =
+    "other jobs are using the threads or the memory of its driver";
+
 // The outcome of a job, the error of a failed one, or its need for a larger node.
 using JobEnd = std::variant<SearchOutcome, std::string, MemoryShortage>;
 
@@ -97,6 +100,13 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Ends the attempt at once if this node is between two rounds, and has all ranges.
   bool suspend_alone();
   void save_search();
+  // Ends the attempt, and frees all memory of the search but its runs, which can spill.
+  void release_attempt();
+  // Does that to a search that waits for a share, if it can be suspended.
+  bool park_search();
+  void unpark_search();
+  // Tells the AdmissionQueue that a large search needs no thread of its own.
+  void update_claim();
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
@@ -136,6 +146,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   RepresentationKind representation_ = request_.options.representation;  // Of the next attempt.
   bool retains_every_depth_ = false;                                     // The same.
   EndHandler handle_end_;
+  std::uint64_t claimed_bytes_ = request_.claim->get_demand().memory_bytes;
 
   std::shared_ptr<Attempt> attempt_;
   wire::SearchState state_;  // At the end of the last round.
@@ -154,6 +165,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
   std::set<NodeId> leaving_ids_;               // Since the last replay.
   bool is_every_node_leaving_ = false;
+  bool must_park_search_ = false;  // The AdmissionQueue needs its memory.
+  bool is_parked_ = false;
   bool must_save_search_ = false;  // This node stops, and has the only snapshot in its memory.
   std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.

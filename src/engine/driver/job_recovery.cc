@@ -87,7 +87,14 @@ bool JobDriver::suspend_alone() {
 
 bool JobDriver::handle_leave(NodeId node_id) {
   const bool is_own_stop = node_id == environment_.node_id;
-  if (!attempt_ || is_every_node_leaving_) return is_own_stop && attempt_ && must_save_search_;
+  if (is_parked_ && is_own_stop && !std::exchange(must_save_search_, true)) {
+    leaving_ids_.insert(node_id);
+    request_.claim->request_grant({JobPhase::kHandover, claimed_bytes_},
+                                  [weak_self = weak_from_this()] {
+                                    if (const auto self = weak_self.lock()) self->unpark_search();
+                                  });
+  }
+  if (!attempt_ || is_every_node_leaving_) return is_own_stop && must_save_search_;
   const bool is_in_rounds = attempt_->stall_detector && !attempt_->is_replaying;
   // A search that has never asked for a share is cheap to repeat.
   const bool is_small = !has_used_share() && !share_.has_demand();
@@ -182,7 +189,8 @@ void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituatio
   waiting_reason_ = std::move(decision.message);
   is_waiting_for_storage_ = true;
   release_share();
-  host_.release_slot(request_.job_id);
+  request_.claim->update_grant(
+      {request_.claim->get_demand().phase, claimed_bytes_, 0, /*is_idle=*/true});
   schedule_recovery(awaits_restart ? tuning_.silence_timeout / 4 : kStorageRetryDelay);
 }
 
@@ -223,7 +231,8 @@ bool JobDriver::update_invitation_terms(const RecoveryInput& input) {
 // The next process of this node resumes from the snapshot, and repeats no work.
 void JobDriver::save_search() {
   record_probe("engine.save_search");
-  attempt_->has_failed = true;
+  release_attempt();
+  request_.claim->release_claim();
   node_.get_job(request_.job_id)->log->save_kept_snapshot([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) self->must_save_search_ = false;
   });

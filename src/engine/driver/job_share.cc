@@ -37,6 +37,7 @@ void JobDriver::update_demand() {
   const std::optional<ShareDemand> demand = share_.update_demand(
       state_, is_waiting_for_tables_ ||
                   attempt_->member->get_context()->prepared->catalog.exceeds_table_budget());
+  update_claim();
   if (!demand) return;
   host_.request_share(request_.job_id, *demand, [weak_self = weak_from_this()](MachineShare share) {
     if (const auto self = weak_self.lock()) self->handle_share(std::move(share));
@@ -48,13 +49,65 @@ void JobDriver::handle_share(MachineShare share) {
                share.machine_ids.size());
 
   share_.set_share(std::move(share));
+  if (is_parked_ && request_.claim->is_granted() && !share_.is_share_empty())
+    return unpark_search();
   if (!attempt_ || attempt_->has_failed) return;
+  update_claim();
   attempt_->selector->clear_invite_delay();
   if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
     waiting_reason_.clear();
     share_.is_share_empty() ? wait_for_share(action) : action();
   }
-  if (attempt_) invite_missing_nodes();
+  if (attempt_ && !park_search()) invite_missing_nodes();
+}
+
+// A handover keeps its thread until the previous driver can leave, which bounds their number.
+void JobDriver::update_claim() {
+  const bool is_handover = request_.claim->get_demand().phase == JobPhase::kHandover;
+  if (is_handover ? attempt_->is_replaying ||
+                        (attempt_->may_need_draining_nodes && !attempt_->continue_on_share)
+                  : !share_.has_demand())
+    return;
+  const bool is_idle = share_.has_demand() && (!share_.get_share() || share_.is_share_empty());
+  must_park_search_ &= is_idle;
+  request_.claim->update_grant({request_.claim->get_demand().phase, claimed_bytes_, 0, is_idle},
+                               [weak_self = weak_from_this()] {
+                                 const auto self = weak_self.lock();
+                                 if (!self) return;
+                                 self->must_park_search_ = true;
+                                 self->park_search();
+                               });
+}
+
+void JobDriver::release_attempt() {
+  timer_ = nullptr;
+  end_attempt();
+  node_.release_puzzle(*node_.get_job(request_.job_id));
+}
+
+bool JobDriver::park_search() {
+  // The driver's state, the log's index and the forecast.
+  constexpr std::uint64_t kParkedBytes = 16 << 10;
+  if (!must_park_search_ || !attempt_ || !attempt_->continue_on_share || !share_.is_share_empty() ||
+      attempt_->may_need_draining_nodes || !suspend_alone())
+    return false;
+  record_probe("engine.park_search");
+  release_attempt();
+  is_parked_ = true;
+  request_.claim->update_grant({request_.claim->get_demand().phase,
+                                kParkedBytes + (4 * request_.canonical_puzzle.size()), 0,
+                                /*is_idle=*/true});
+  return true;
+}
+
+// A job with machines must not wait for the memory of those without any.
+void JobDriver::unpark_search() {
+  if (!std::exchange(is_parked_, false)) return;
+  must_park_search_ = false;
+  PhaseDemand demand = request_.claim->get_demand();
+  demand.memory_bytes = claimed_bytes_;
+  request_.claim->update_grant(demand);
+  begin_attempt(/*is_recovery=*/true);
 }
 
 void JobDriver::release_share() {
@@ -63,6 +116,7 @@ void JobDriver::release_share() {
 
 void JobDriver::wait_for_share(std::function<void()> action) {
   attempt_->continue_on_share = std::move(action);
+  update_claim();
   const std::optional<MachineShare>& share = share_.get_share();
   if (!share) waiting_reason_ = "the coordinator has not yet granted any machines";
   if (!share || !share->machine_ids.empty()) return;

@@ -72,8 +72,12 @@ void PlannedStop::schedule_poll(Duration delay) {
     is_released_ = !must_stay;
     if (driverless_poll_counts_.empty())
       return must_stay ? schedule_poll(kLeavePollInterval) : completion_();
-    for (const auto& [job_id, count] : driverless_poll_counts_)
-      poll_driver(job_id, driver_ids.at(job_id));
+    for (const auto& [job_id, count] : driverless_poll_counts_) {
+      // A successor invites this node only once its AdmissionQueue has granted the job.
+      const auto successor_id =
+          count > 0 && driven_jobs_ ? driven_jobs_->find_driver_id(job_id) : std::nullopt;
+      poll_driver(job_id, successor_id.value_or(driver_ids.at(job_id)));
+    }
   });
 }
 

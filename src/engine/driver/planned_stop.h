@@ -20,6 +20,7 @@ class PlannedStop {
   struct DrivenJobs {
     // Returns whether the node must stay until it has handed the job over.
     std::function<bool(const std::string& job_id)> request_handover;
+    std::function<std::optional<NodeId>(const std::string& job_id)> find_driver_id;
     std::function<bool()> has_pending_analysis;
     std::function<bool()> has_uncommitted_outcome;
   };

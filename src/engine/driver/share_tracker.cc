@@ -30,7 +30,7 @@ std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& 
   // The count falls late, because frontiers oscillate.
   ShareDemand demand{
       std::clamp(demand_ ? demand_->useful_machine_count : 0, useful_count, 2 * useful_count),
-      list_member_node_ids(state)};
+      list_member_node_ids(state), state.min_capacity_bytes()};
   if (is_driver_idle_) std::ranges::rotate(demand.preferred_ids, demand.preferred_ids.begin() + 1);
   return std::exchange(demand_, demand) == demand ? std::nullopt : demand_;
 }

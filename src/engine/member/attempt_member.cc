@@ -7,6 +7,7 @@
 #include "engine/member/member_join.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/round/single_task_rounds.h"
+#include "jobs/job_record.h"
 
 namespace neroli {
 namespace {
@@ -27,6 +28,9 @@ AttemptMember::AttemptMember(Environment& environment, NodeResources node, Membe
       log_(*job_->log),
       driver_id_(driver_id),
       invite_(std::move(invite)),
+      claim_(host.get_admission_queue(), {{invite_.negated_priority(), invite_.is_in_pack()},
+                                          invite_.submitted_at_us(),
+                                          parse_job_id(job_->job_id).value_or(JobId{})}),
       links_(environment, node_, invite_.attempt_id(), job_->counters,
              [this](const wire::Failure& failure) {
                run_and_advance([&] { fail_attempt(failure); });
@@ -76,6 +80,7 @@ void AttemptMember::unpin_representations() {
   if (!table_ || running_work_count_ > 0) return;
   table_->clear_steppers();
   representation_pin_ = nullptr;
+  if (claim_.is_granted()) release_claim();
 }
 
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
@@ -94,6 +99,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   // The job holds the prepared puzzle, so the context is small.
   context_ = nullptr;
   representation_pin_ = nullptr;
+  release_claim();
   if (table_ || replay_) {
     release_in_background(environment_, std::tuple(std::move(table_), std::move(replay_),
                                                    round_ ? std::move(round_->plan) : RoundPlan()));
@@ -144,7 +150,7 @@ void AttemptMember::leave_starved_attempt() {
 bool AttemptMember::is_active() const {
   return phase_ != Phase::kFailed &&
          (running_work_count_ > 0 || unspilled_bytes_ > 0 || phase_ == Phase::kPaused ||
-          links_.has_undelivered_frames() ||
+          claim_.is_waiting() || links_.has_undelivered_frames() ||
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
@@ -188,7 +194,7 @@ bool AttemptMember::advance_phase() {
       if (pending_join_) install_join(*std::exchange(pending_join_, nullptr));
       break;
     case Phase::kReady:
-      if (running_work_count_ == 0) begin_round();
+      if (running_work_count_ == 0 && acquire_tables()) begin_round();
       break;
     case Phase::kExecuting:
     case Phase::kExchanging:
@@ -335,7 +341,9 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
     phase_ = Phase::kPaused;
     table_->release_steppers();
   }
-  if (phase_ != Phase::kReady) representation_pin_ = nullptr;
+  if (phase_ == Phase::kReady) return;
+  representation_pin_ = nullptr;
+  release_claim();
 }
 
 // A sole member frees its input as it reads it: no other node's failure can end its attempt.

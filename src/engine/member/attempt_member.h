@@ -96,6 +96,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
+  [[nodiscard]] bool is_waiting_for_admission() const { return claim_.is_waiting(); }
   // Returns how long its tasks have been waiting for a compute thread.
   [[nodiscard]] Duration get_thread_wait_time() const {
     if (running_work_count_ == 0) return {};
@@ -157,6 +158,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void hand_over_trace_entries();
   void advance_round();
   void read_frames();
+  // Returns true if the node's AdmissionQueue lets this member start a task now.
+  bool acquire_tables();
+  void release_claim();
   void start_tasks();
   void start_lookahead_tasks();
   // Runs `completion` with the failure of `work`, also after the attempt has ended.
@@ -182,6 +186,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   wire::Invite invite_;
   AttemptObserver* observer_ = nullptr;
   RepresentationCatalog::Pin representation_pin_;  // While the member takes part in rounds.
+  AdmissionClaim claim_;                           // Of JobPhase::kTables.
+  bool must_release_tables_ = false;               // Once its running tasks have ended.
   std::shared_ptr<const AttemptContext> context_;
   AttemptLinks links_;
 

@@ -32,6 +32,7 @@ void AttemptMember::hand_over_trace_entries() {
 }
 
 void AttemptMember::advance_round() {
+  if (must_release_tables_) unpin_representations();
   read_frames();
   start_tasks();
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
@@ -53,6 +54,39 @@ void AttemptMember::read_frames() {
   }
 }
 
+// A member pauses between any two tasks, so its release never depends on another node.
+bool AttemptMember::acquire_tables() {
+  if (must_release_tables_) unpin_representations();
+  if (claim_.is_waiting() || must_release_tables_) return false;
+  if (!table_) return true;
+  const std::uint64_t table_bytes = table_->get_state().min_capacity_bytes() / 2;
+  if (table_bytes == 0 && table_->is_single_task_round()) return true;
+  // Without known tables, the member still holds its steppers.
+  const PhaseDemand demand{JobPhase::kTables, std::max<std::uint64_t>(table_bytes, 1)};
+  if (claim_.is_granted() && claim_.get_demand() == demand) return true;
+  const auto continue_round = [this] {
+    counters_.thread_wait_time->record_withdrawal(environment_.clock->get_time());
+    activity_time_ = environment_.clock->get_time();
+    run_and_advance([] {});
+  };
+  const auto pause_round = [this] {
+    must_release_tables_ = true;
+    unpin_representations();
+    run_and_advance([] {});
+  };
+  if (claim_.acquire_grant(demand, continue_round, pause_round)) return true;
+  counters_.thread_wait_time->record_submission(environment_.clock->get_time());
+  unpin_representations();
+  return false;
+}
+
+void AttemptMember::release_claim() {
+  if (claim_.is_waiting())
+    counters_.thread_wait_time->record_withdrawal(environment_.clock->get_time());
+  must_release_tables_ = false;
+  claim_.release_claim();
+}
+
 void AttemptMember::start_tasks() {
   // A few queued tasks keep the threads busy while this thread handles a completion.
   const std::size_t thread_count = node_.memory.thread_count;
@@ -61,7 +95,7 @@ void AttemptMember::start_tasks() {
   Round& round = *round_;
   while (round.started_task_count < round.plan.tasks.size() &&
          running_work_count_ < max_task_count &&
-         links_.get_queued_bytes() <= node_.memory.queue_bytes) {
+         links_.get_queued_bytes() <= node_.memory.queue_bytes && acquire_tables()) {
     submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
                 [this](TaskRun& run) {
                   ++round_->finished_task_count;
@@ -79,7 +113,7 @@ void AttemptMember::start_tasks() {
 void AttemptMember::start_lookahead_tasks() {
   RoundPlan& plan = round_->lookahead_plan;
   while (round_->started_lookahead_count < plan.tasks.size() &&
-         running_work_count_ < node_.memory.thread_count) {
+         running_work_count_ < node_.memory.thread_count && acquire_tables()) {
     submit_task(plan.input, std::move(plan.tasks[round_->started_lookahead_count++]),
                 [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
                   lookahead_time_ +=
@@ -92,6 +126,7 @@ void AttemptMember::start_lookahead_tasks() {
 void AttemptMember::submit_work(
     std::function<void()> work,
     std::function<void(const std::optional<wire::Failure>&)> completion) {
+  if (!representation_pin_) representation_pin_ = context_->prepared->catalog.pin_representations();
   ++running_work_count_;
   const Clock& clock = *environment_.clock;
   counters_.thread_wait_time->record_submission(clock.get_time());

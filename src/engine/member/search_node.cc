@@ -121,6 +121,9 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
   invite.set_canonical_puzzle(request.canonical_puzzle);
   encode_options(request.options, *invite.mutable_options());
   invite.set_driver_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
+  invite.set_negated_priority(request.rank.scheduling_class.negated_priority);
+  invite.set_is_in_pack(request.rank.scheduling_class.is_in_pack);
+  invite.set_submitted_at_us(request.rank.submitted_at_us);
   invite.set_roster_size(environment_.roster->get_size());
   return invite;
 }
@@ -208,6 +211,10 @@ void SearchNode::remove_job(const std::string& job_id) {
   MemberJob& shared = *job.mapped().shared;
   shared.log->close_log();
   shared.copy_sender->cancel_transfers();
+  release_puzzle(shared);
+}
+
+void SearchNode::release_puzzle(MemberJob& shared) {
   if (shared.prepared) {
     // The callers still hold the puzzle, and the last reference must not be theirs.
     environment_.compute_executor->submit_short_work(
@@ -380,9 +387,11 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
-  answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
-                         environment_.clock->get_time() < job.counters->retired_until ||
-                         (!call.invite().lists_entries() && is_reserved_()));
+  answer->set_is_leaving(
+      is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
+      environment_.clock->get_time() < job.counters->retired_until ||
+      (!call.invite().lists_entries() &&
+       host_.get_admission_queue().count_granted(JobPhase::kExclusiveAnalysis) > 0));
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 

@@ -50,6 +50,9 @@ class SearchNode {
   void remove_job(const std::string& job_id);
   void remove_jobs(const std::function<bool(const std::string&)>& is_ended);
 
+  // Frees the tables of the job's puzzle. Its next attempt builds them again.
+  void release_puzzle(MemberJob& shared);
+
   // Removes the files of ended jobs that a failed listing or removal has left behind.
   void remove_orphaned_files(std::function<bool(const std::string&)> is_ended);
 
@@ -71,10 +74,6 @@ class SearchNode {
   void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
   // `handler` runs at each check_disk that finds the disk hung.
   void set_hang_handler(std::function<void()> handler) { handle_hang_ = std::move(handler); }
-  // While `is_reserved` returns true, no running attempt adds this node to its members.
-  void set_reservation_check(std::function<bool()> is_reserved) {
-    is_reserved_ = std::move(is_reserved);
-  }
   void set_readiness_check(std::function<bool(NodeId)> is_ready) {
     is_node_ready_ = std::move(is_ready);
   }
@@ -117,7 +116,6 @@ class SearchNode {
   std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.
   std::function<void()> handle_hang_ = [] {};
   LeaveHandler handle_leave_;
-  std::function<bool()> is_reserved_ = [] { return false; };
   std::function<bool(NodeId)> is_node_ready_ = [](NodeId) { return true; };
   std::map<NodeId, Duration> absence_times_;
   bool is_stopping_ = false;

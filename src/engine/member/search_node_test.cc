@@ -20,12 +20,16 @@ constexpr int kJobCount = 18;
 
 struct TestNode : MemberHost {
   explicit TestNode(Environment& environment)
-      : gatherer(create_gatherer(environment)), node(environment, *gatherer, *this, {}) {}
+      : admission(std::make_shared<AdmissionQueue>(environment)),
+        gatherer(create_gatherer(environment)),
+        node(environment, *gatherer, *this, {}) {}
 
   void replace_driver(const std::string& /*job_id*/, NodeId /*driver_id*/,
                       std::uint64_t /*attempt_id*/) override {}
   bool is_job_ended(const std::string& /*job_id*/) override { return false; }
+  AdmissionQueue& get_admission_queue() override { return *admission; }
 
+  std::shared_ptr<AdmissionQueue> admission;
   std::unique_ptr<Gatherer> gatherer;
   SearchNode node;
 };

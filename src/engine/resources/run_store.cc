@@ -221,12 +221,12 @@ bool RunStore::is_mostly_free() const {
 
 std::uint64_t RunStore::get_verified_read_count() const { return ledger_->verified_read_count; }
 
-// Other attempts have filled the memory, so a failed spill must end one of those.
+// Other attempts have filled the memory, so a failed spill must end one of those. Limits::max_bytes
+// still bounds all runs.
 bool RunStore::is_exempt_from_spill(const StoredRun& run) const {
   return run.attempt_bytes_ &&
          *run.attempt_bytes_ <=
-             std::min(kMaxSmallAttemptBytes, limits_.spill_bytes / kSmallAttemptDivisor) &&
-         accountant_.get_available_bytes(MemoryClass::kTransient) > 0;
+             std::min(kMaxSmallAttemptBytes, limits_.spill_bytes / kSmallAttemptDivisor);
 }
 
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {

@@ -134,7 +134,8 @@ TEST_F(RunStoreTest, FailedSpillLeavesRunInMemory) {
 
 TEST_F(RunStoreTest, FullDiskFailsOnlyTheLargeAttempt) {
   const MemoryAccountant accountant(1'000'000, 200'000);
-  RunStore shared_store(*test_store.file_system, accountant, {.spill_bytes = 1'000'000});
+  RunStore shared_store(*test_store.file_system, accountant,
+                        {.spill_bytes = 1'000'000, .max_bytes = 2'000'000});
   test_store.disk.set_capacity(0);
   const auto large_bytes = std::make_shared<AttemptByteCounter>(0);
   RunList large_runs;
@@ -150,9 +151,15 @@ TEST_F(RunStoreTest, FullDiskFailsOnlyTheLargeAttempt) {
   // The released runs add up to more than the limit of a small attempt.
   for (int depth = 0; depth < 100; ++depth) ASSERT_EQ(store_keys(small_bytes), 0);
 
-  // No attempt may exceed the accountant's capacity.
+  // The tasks of the large attempt can take the whole headroom.
   const MemoryReservation headroom = accountant.charge_bytes(200'000);
-  EXPECT_THROW(store_keys(small_bytes), DiskFullError);
+  EXPECT_EQ(store_keys(small_bytes), 0);
+  const auto add_runs = [&] {
+    for (int run_count = 0; run_count < 1000; ++run_count)
+      large_runs.push_back(
+          shared_store.add_run(*run->load_run(), std::make_shared<AttemptByteCounter>(0)));
+  };
+  EXPECT_THROW(add_runs(), StorageError) << "all runs together must stay within max_bytes";
 }
 
 TEST_F(RunStoreTest, DetectsDamagedSpillFile) {

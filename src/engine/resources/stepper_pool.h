@@ -26,10 +26,6 @@ struct StepperInventory {
   explicit StepperInventory(const MemoryAccountant& accountant = MemoryAccountant())
       : accountant(accountant) {}
 
-  [[nodiscard]] bool has_steppers() {
-    const std::scoped_lock lock(mutex);
-    return running_count > 0 || !idle_entries.empty();
-  }
   // Destroys idle steppers that hold memory beyond the MemoryPlan.
   void evict_steppers(std::uint64_t byte_count);
 

@@ -16,6 +16,7 @@ class ThreadWaitTime {
   };
 
   void record_submission(TimePoint now) { update_counts(now, 1, 0); }
+  void record_withdrawal(TimePoint now) { update_counts(now, -1, 0); }
   void record_start(TimePoint now) { update_counts(now, -1, 1); }
   void record_end(TimePoint now) { update_counts(now, 0, -1); }
 

@@ -112,8 +112,13 @@ std::uint64_t LocalSearch::merge_candidate_runs(std::vector<OwnedRun>& runs) {
 bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {
   // A reply holds its reservation only briefly, and this search cannot spill.
   constexpr std::chrono::seconds kReservationTimeout(5);
-  const std::optional<MemoryReservation> grant = limits_.memory_accountant.reserve_bytes_waiting(
-      byte_count, kReservationTimeout, limits_.stop_token);
+  const MemoryAccountant& accountant = limits_.memory_accountant;
+  std::optional<MemoryReservation> grant =
+      accountant.reserve_bytes_waiting(byte_count, kReservationTimeout, limits_.stop_token);
+  if (!grant && limits_.may_use_headroom &&
+      reservation_.get_byte_count() + byte_count + accountant.get_headroom_bytes() <=
+          accountant.get_capacity_bytes())
+    grant = accountant.try_reserve_bytes(byte_count, MemoryClass::kTransient);
   if (grant) {
     reservation_.set_byte_count(reservation_.get_byte_count() + byte_count);
   } else {

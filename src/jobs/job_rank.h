@@ -3,7 +3,7 @@
 #include <compare>
 #include <cstdint>
 
-#include "jobs/job_record.h"
+#include "jobs/record_store.h"
 
 namespace neroli {
 
@@ -14,17 +14,12 @@ struct SchedulingClass {
   auto operator<=>(const SchedulingClass&) const = default;
 };
 
-// Totally orders the jobs that wait for a search slot or for machines.
+// Totally orders the jobs that wait for a node's resources or for machines. The least is first.
 struct JobRank {
   SchedulingClass scheduling_class;
   std::int64_t submitted_at_us = 0;
   JobId id{};
   auto operator<=>(const JobRank&) const = default;
 };
-
-inline JobRank compute_job_rank(const StoredRecord& record) {
-  const stored::JobRecord fields = parse_fields(record);
-  return {{-fields.priority(), fields.is_in_pack()}, record.submitted_at_us, record.id};
-}
 
 }  // namespace neroli

@@ -1,0 +1,36 @@
+# One admission queue per node
+
+## Problem
+
+Slots, size classes, the list of oversized jobs, the analyses' load counters and the table budget each decided what could run, and none could take anything
+back. Nine known issues had the form "A holds what B needs, whatever their priorities".
+
+## Decisions
+
+- A phase declares memory and threads in an `AdmissionClaim`. One function holds the budgets of all phases.
+- Members pause between two tasks. Our first design paused them between rounds. That deadlocks: a member in the middle of a round waits for a peer that
+  another node has paused, and can then never release its own grant. Between tasks, a release depends on nothing remote, and all nodes rank jobs alike.
+- An analysis that lacks memory always runs once more with the whole node, where it may use the headroom for what others hold. Its outcome then depends only on the
+  capacity. The cost is a second run before a failure. We rejected reserving the capacity in advance, because small analyses would all have failed beside it.
+- A search that has passed the queue and waits for a share is suspended, and declares 16 KiB instead of 0.5 MiB. So jobs with any forecast can pass.
+  We kept the forecasts: trying the newest job first would make a small job wait for the first depths of all later ones.
+  We did not suspend the searches that start in order. That would only put more frontiers on the disk.
+- The table budget stays as the measure of tables that grow on compute threads, whose size nobody knows in advance. A known plan is declared.
+
+## Wrong guesses
+
+- Granting phase by phase looped forever: a paused analysis was granted again before the search that had paused it. The first claims of all phases are now merged by rank.
+- A stopping driver polled only itself for a job that its successor had queued, gave up after 3 s, and lost the search. It now asks the node that the record names.
+- A small job failed beside large ones on a node that cannot spill, although its runs had 168 kB: the large jobs' tasks held the headroom. Exempting 512 KiB from
+  spilling was not enough. Small attempts are now exempt whatever the headroom, within the limit of all runs.
+- We expected admission to keep three nodes of 64 MiB with 90 large jobs within their memory during a stop. The stop now takes 12 to 14 s and hands over all
+  searches, where 0.4.1 had moved 13 after 24 s. But the peaks are still 68 to 72 MiB, with four concurrent handovers or with one. Both versions reach 57 to 67 MiB without any
+  stop, so the cause is not the number of started jobs. It remains a known issue.
+
+## Results
+
+| case | 0.4.1 | now |
+| --- | --- | --- |
+| Peak of a 64 MiB node that receives 12 searches of matrices | about 70 MiB | 55 MiB |
+| A high-priority analysis beside a low-priority search | waits for the search | completes |
+| A one-move puzzle with a huge forecast behind 60 large jobs | queued after 10 s | completes |
