@@ -250,7 +250,7 @@ void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRe
   corrupt_ids_.clear();
   for (const StoredRecord& row : rows) {
     index_.insert_record(row);
-    if (row.version.state == RecordState::kSubmitted) continue;
+    if (row.version.state <= RecordState::kSubmitted) continue;  // A claim record is kAbsent.
     unsynced_ended_ids_.erase(row.id);
     dropped_ended_ids_.erase(row.id);
   }
