@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "puzzle/formats/test_helpers.h"
-#include "search/matrices/block_builder.h"
+#include "search/matrices/band_builder.h"
 #include "search/matrices/matrix_choice.h"
 #include "tests/support/workloads.h"
 
@@ -77,7 +77,8 @@ TEST_F(RepresentationCatalogTest, RefusesABandWhoseTablesExceedTheMemory) {
   const auto plan =
       choose_matrix_plan(read_workload("sliding-step-2g"), get_matrix_plan_limits(1 << 30));
   const auto build_all_tables = [&](std::size_t max_bytes) {
-    BlockBuilder builder(*plan, max_bytes);
+    WordPool pool;
+    BandBuilder builder(*plan, pool, max_bytes);
     for (BandIndex band = 0; band < 200; ++band) builder.build_tables(band);
   };
   build_all_tables(16 << 20);

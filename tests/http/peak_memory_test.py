@@ -98,7 +98,7 @@ class PeakMemoryTest(ClusterTestCase):
         return job
 
     def test_matrix_band_that_exceeds_the_node(self):
-        job = self.solve_with_matrices(["BB#....", "D......", "CC.....", "CA#....", "EE#...."], 64)
+        job = self.solve_with_matrices(["BF#....", "DG.....", "CC.....", "CA#....", "EE#...."], 64)
         self.assertIn("cannot hold the tables of one band", job["error"])
 
     def test_matrix_band_with_megabytes_of_successors(self):

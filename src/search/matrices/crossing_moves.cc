@@ -19,28 +19,36 @@ namespace neroli::HWY_NAMESPACE {
 namespace {
 
 constexpr std::size_t kRegisterLayerCount = kPartLaneCount == kPanelWordCount ? 4 : 3;
-// A target word has at most one field per bit.
-constexpr std::size_t kMaxLayerCount = 32;
+
+// Advances `words` to the layers of the shuffle there.
+HWY_INLINE const BitShuffle& take_shuffle(const std::uint32_t*& words) {
+  return *reinterpret_cast<const BitShuffle*>(
+      std::exchange(words, words + (sizeof(BitShuffle) / sizeof(*words))));
+}
 
 // Applies the first kLayerCount layers of `shuffle`, or all of them if that is kRegisterLayerCount.
-// A picked line is its index, plus kHeaderUnit times its target.
+// A picked line is its index, plus kHeaderUnit times its target. Advances `layer_words` past the
+// layers.
 template <std::size_t kLayerCount>
-HWY_INLINE void shuffle_lines(const BitShuffle& shuffle, const std::uint32_t* panels,
+HWY_INLINE void shuffle_lines(const Product& product, const BitShuffle& shuffle,
+                              const std::uint32_t*& layer_words, const std::uint32_t* panels,
                               RecordWords picked_lines, PanelOutput& output) {
-  const auto* const layer_words = reinterpret_cast<const std::uint32_t*>(&shuffle + 1);
   std::array<ShuffleLayer, kLayerCount> layers;
   for (std::size_t index = 0; index != kLayerCount; ++index)
-    layers[index] = ShuffleLayer(layer_words + (index * kPartLaneCount));
+    layers[index] = ShuffleLayer(layer_words);
   std::array<ShuffleLayer, kMaxLayerCount> more_layers;
   const std::size_t layer_count =
       kLayerCount == kRegisterLayerCount ? shuffle.layer_count : kLayerCount;
   for (std::size_t index = kLayerCount; index < layer_count; ++index)
-    more_layers[index] = ShuffleLayer(layer_words + (index * kPartLaneCount));
+    more_layers[index] = ShuffleLayer(layer_words);
 
   const std::uint32_t* const low_words = panels + shuffle.source_offsets[0];
   const std::uint32_t* const high_words = panels + shuffle.source_offsets[1];
-  const std::uint32_t first_header = shuffle.target_offset / kPanelWordCount * kHeaderUnit;
-  const std::uint32_t first_word = shuffle.target_offset & (kPanelWordCount - kPartLaneCount);
+  const std::uint32_t first_header =
+      (product.first_target_index +
+       (shuffle.target_word / kPanelWordCount * product.target_pitch)) *
+      kHeaderUnit;
+  const std::uint32_t first_word = shuffle.target_word & (kPanelWordCount - kPartLaneCount);
   const auto shuffle_line = [&](std::uint32_t picked) HWY_ATTR {
     const std::size_t line = picked % kHeaderUnit;
     const ShuffleSource words(low_words + (line * kPanelWordCount),
@@ -90,55 +98,61 @@ struct ActiveProduct {
   std::uint32_t line_end = 0;  // In scratch.lists[0].
 };
 
-// Fills scratch.lists[0] with the nonzero lines of each product. The result is in lists[1].
+// A window with a nonzero line.
+struct ActiveWindow {
+  std::uint32_t lane_bits;
+  std::uint32_t product;
+  const LineWindow* window;
+};
+
+// Fills scratch.lists[0] with the nonzero lines of each product. The result is in lists[1]. Whether
+// a window has such a line is unpredictable, so a first loop selects them without a branch.
 HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
                                                        const ProductSet& set, Side side,
                                                        const std::uint8_t* line_bits,
                                                        MatrixScratch& scratch) {
+  constexpr std::size_t kPassWindowCount = 256;
   const std::uint32_t parity = get_side_parity(visit.matrix, side);
-  const std::span windows(visit.tables->get_array<LineWindow>(set.windows[parity]),
-                          set.window_counts[parity]);
-  const auto* targets = visit.tables->get_array<std::uint16_t>(set.target_lines[parity]);
-  // The windows of an open board are many and nearly empty, so a large list gets its exact size.
-  constexpr std::size_t kMaxUncountedLineCount = 1 << 16;
-  std::size_t max_count = windows.size() * kPartLaneCount;
-  if (max_count > kMaxUncountedLineCount) {
-    max_count = kPartLaneCount;
-    for (const LineWindow& window : windows) max_count += hwy::PopCount(window.line_bits);
-  }
-  std::uint32_t* const picked_lines = scratch.lists[0].reserve_words(max_count);
   auto* const products = reinterpret_cast<ActiveProduct*>(
       scratch.lists[1].reserve_words(std::size_t{2} * set.product_count));
   std::size_t product_count = 0;
+  std::uint32_t product = ~0U;
   std::uint32_t last_product = ~0U;
   const Part lanes = hn::Iota(PartTag(), 0);
+  const Part target_lanes = hn::ShiftLeft<kPanelWordCount>(lanes);
   std::size_t count = 0;
-  for (const LineWindow& window : windows) {
-    const std::uint32_t first_line = window.first_line;
-    const std::uint32_t window_bits = window.line_bits;
-    const std::uint32_t lane_bits = select_window_lines(window, line_bits);
-    const std::uint16_t* const window_targets =
-        std::exchange(targets, targets + hwy::PopCount(window_bits));
-    if (lane_bits == 0) continue;
-    const Part target_lines = permute_selected<true>(
-        hn::ShiftLeft<kPanelWordCount>(load_half_words(window_targets)), window_bits);
-    store_part(permute_selected<false>(
-                   hn::Add(hn::Add(lanes, broadcast_word(first_line)), target_lines), lane_bits),
-               picked_lines + count);
-    count += hwy::PopCount(lane_bits);
-    const std::uint32_t product = window.crossing / kMaxCrossingsPerProduct;
-    product_count += static_cast<std::size_t>(std::exchange(last_product, product) != product);
-    products[product_count - 1].index = last_product;
-    products[product_count - 1].line_end = count;
+  std::array<ActiveWindow, kPassWindowCount> active_windows;
+  for (std::span windows(visit.tables->get_array<LineWindow>(set.windows[parity]),
+                         set.window_counts[parity]);
+       !windows.empty();) {
+    const auto pass = windows.first(std::min(windows.size(), kPassWindowCount));
+    windows = windows.subspan(pass.size());
+    std::size_t active_count = 0;
+    for (const LineWindow& window : pass) {
+      product += window.starts_product;
+      const std::uint32_t lane_bits = select_window_lines(window, line_bits);
+      active_windows[active_count] = {lane_bits, product, &window};
+      active_count += static_cast<std::size_t>(lane_bits != 0);
+    }
+    std::uint32_t* const picked_lines =
+        scratch.lists[0].reserve_words(count + (active_count * kPartLaneCount));
+    for (const ActiveWindow& active : std::span(active_windows).first(active_count)) {
+      const LineWindow window = *active.window;
+      const Part targets = permute_selected<true>(
+          permute_selected<false>(target_lanes, window.target_bits), window.line_bits);
+      const Part first_lines =
+          broadcast_word(window.first_line + (window.first_target * kHeaderUnit));
+      store_part(
+          permute_selected<false>(hn::Add(hn::Add(lanes, first_lines), targets), active.lane_bits),
+          picked_lines + count);
+      count += hwy::PopCount(active.lane_bits);
+      product_count += static_cast<std::size_t>(last_product != active.product);
+      last_product = active.product;
+      products[product_count - 1].index = last_product;
+      products[product_count - 1].line_end = count;
+    }
   }
   return {products, product_count};
-}
-
-HWY_INLINE const BitShuffle& take_shuffle(const std::uint32_t*& words) {
-  const auto& shuffle = *reinterpret_cast<const BitShuffle*>(words);
-  words +=
-      (sizeof(BitShuffle) / sizeof(*words)) + (std::size_t{shuffle.layer_count} * kPartLaneCount);
-  return shuffle;
 }
 
 // Returns the first and the last of the source offsets of the product's shuffles at `words`.
@@ -146,8 +160,11 @@ HWY_INLINE std::array<std::uint32_t, 2> find_source_offsets(const Product& produ
                                                             const std::uint32_t* words) {
   std::array<std::uint32_t, 2> offsets{~0U, 0};
   for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
-    for (const std::uint32_t offset : take_shuffle(words).source_offsets)
+    const BitShuffle& shuffle = take_shuffle(words);
+    for (const std::uint32_t offset : shuffle.source_offsets)
       offsets = {std::min(offsets[0], offset), std::max(offsets[1], offset)};
+    for (std::uint32_t layer = 0; layer < shuffle.layer_count; ++layer)
+      words += 1 + hwy::PopCount(*words);
   }
   return offsets;
 }
@@ -157,16 +174,16 @@ HWY_INLINE void apply_shuffles(const Product& product, const std::uint32_t* word
                                PanelOutput& output) {
   for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
     const BitShuffle& shuffle = take_shuffle(words);
-    for (std::size_t line = 1; line <= 3; ++line)
+    for (std::size_t line = 2; line <= 3; ++line)
       __builtin_prefetch(words + (line * kPanelWordCount));
     if (shuffle.layer_count == 1) {
-      shuffle_lines<1>(shuffle, panels, lines, output);
+      shuffle_lines<1>(product, shuffle, words, panels, lines, output);
     } else if (shuffle.layer_count == 2) {
-      shuffle_lines<2>(shuffle, panels, lines, output);
+      shuffle_lines<2>(product, shuffle, words, panels, lines, output);
     } else if (shuffle.layer_count < kRegisterLayerCount) {
-      shuffle_lines<kRegisterLayerCount - 1>(shuffle, panels, lines, output);
+      shuffle_lines<kRegisterLayerCount - 1>(product, shuffle, words, panels, lines, output);
     } else {
-      shuffle_lines<kRegisterLayerCount>(shuffle, panels, lines, output);
+      shuffle_lines<kRegisterLayerCount>(product, shuffle, words, panels, lines, output);
     }
   }
 }
@@ -175,7 +192,7 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
                                              Side side, MatrixScratch& scratch,
                                              SuccessorBuffer& successors) {
   constexpr std::size_t kPrefetchDistance = 3;
-  constexpr std::size_t kPrefetchedLineCount = 5;
+  constexpr std::size_t kPrefetchedLineCount = 3;
   const std::uint8_t* const line_bits = find_nonzero_lines(visit.layout, side, scratch);
   const std::span<const ActiveProduct> active_products =
       pick_lines(visit, set, side, line_bits, scratch);

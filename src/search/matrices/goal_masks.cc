@@ -20,7 +20,7 @@ bool select_goal_lines(const Word& goal, const LineSet& lines, LineSet::Bitmap& 
 }
 
 ByParity write_column_mask(const LineSet& columns, const LineSet::Bitmap& selected_columns,
-                           BlockTables& tables) {
+                           BandTables& tables) {
   ByParity offsets{};
   for (TableOffset& offset : offsets)
     offset = allocate_words(tables,
@@ -35,7 +35,7 @@ ByParity write_column_mask(const LineSet& columns, const LineSet::Bitmap& select
 }  // namespace
 
 void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>& lines,
-                      TableLimit& limit, BlockTables& tables) {
+                      TableLimit& limit, BandTables& tables) {
   const auto& [rows, columns] = lines;
   std::vector<LineSet::Bitmap> masks(1);
   std::vector<std::uint32_t> mask_indices;  // By row.

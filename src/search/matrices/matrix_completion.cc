@@ -140,16 +140,14 @@ class MatrixCompletion {
   }
 
  private:
-  // Returns the neighbors of the parents' lines on `side`, or 0 if they have none.
-  [[nodiscard]] TableOffset get_neighbor_lists(Side side) const {
-    return visit_.tables
-        ->neighbors[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
+  [[nodiscard]] std::uint32_t get_parent_parity(Side side) const {
+    return get_side_parity(visit_.matrix, side) ^ visit_.move_parity;
   }
 
   // Replaces the rows in visit_.parents[kSuffixSide] with their columns, if those have a move.
   void transpose_parents() {
     std::vector<PanelRecord>& parents = visit_.parents[kSuffixSide];
-    if (get_neighbor_lists(kSuffixSide) == 0) parents.clear();
+    if (!visit_.tables->has_neighbors(kSuffixSide, get_parent_parity(kSuffixSide))) parents.clear();
     if (parents.empty()) return;
     if (parents.size() == 1 && is_dense(parents[0].words.size(), count_strips(parents[0]))) {
       parents = {transpose_record(parents[0])};
@@ -234,17 +232,15 @@ class MatrixCompletion {
   }
 
   void move_lines(const PanelRecord& record, Side side) {
-    const TableOffset lists = get_neighbor_lists(side);
-    if (lists == 0) return;
-    const std::uint32_t line_count =
-        visit_.tables->line_counts[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
+    const std::uint32_t parity = get_parent_parity(side);
+    if (!visit_.tables->has_neighbors(side, parity)) return;
+    const std::uint32_t line_count = visit_.tables->line_counts[side][parity];
     const PanelDivider divider(layout_.pitches[side]);
     const std::uint32_t* words = record.words.data();
     for (RecordWords headers = record.headers; !headers.empty();) {
       const RecordWords pass = headers.first(std::min(headers.size(), kPassPanelCount));
-      const RecordWords moves =
-          list_moves(pass, words, visit_.tables->get_array<std::uint32_t>(lists), divider,
-                     layout_.get_panel_index(side, 0), line_count);
+      const RecordWords moves = list_moves(pass, words, visit_.tables->get_neighbors(side, parity),
+                                           divider, layout_.get_panel_index(side, 0), line_count);
       apply_moves(moves);
       headers = headers.subspan(pass.size());
     }
@@ -253,13 +249,12 @@ class MatrixCompletion {
   // Decodes the panels into lists[1], and advances `record_words` past them.
   // A move is the index of its target panel, plus 2^16 times the byte offset of its decoded source.
   HWY_NOINLINE RecordWords list_moves(RecordWords headers, const std::uint32_t*& record_words,
-                                      const std::uint32_t* offsets, PanelDivider divider,
+                                      NeighborLists neighbors, PanelDivider divider,
                                       std::uint32_t first_index, std::size_t line_count) {
     constexpr std::size_t kStepSize = 8;
     const hn::CappedTag<std::uint32_t, kStepSize> tag;
     std::uint32_t* const moves =
         scratch_.lists[0].reserve_words(kPassPanelCount * visit_.tables->max_neighbor_count);
-    const auto* const neighbors = visit_.tables->get_array<std::uint16_t>(0);
     std::uint32_t* end = moves;
     std::uint32_t source = 0;
     const std::uint32_t* words = record_words;
@@ -268,8 +263,8 @@ class MatrixCompletion {
       const std::uint32_t index = header / kHeaderUnit;
       const std::size_t line = divider.split_index(index - first_index)[1];
       check_line(line, line_count);
-      const std::uint16_t* const list = neighbors + offsets[line];
-      const std::size_t size = offsets[line + 1] - offsets[line];
+      const std::uint16_t* const list = neighbors.get_list(line).data();
+      const std::size_t size = neighbors.get_list(line).size();
       const auto addend = hn::Set(tag, source + index - line);
       const auto copy_moves = [&](std::size_t first) HWY_ATTR {
         for (std::size_t offset = first; offset != first + kStepSize; offset += hn::MaxLanes(tag)) {

@@ -16,7 +16,7 @@ namespace neroli {
 
 // One matrix at one depth.
 struct MatrixVisit {
-  const BlockTables* tables = nullptr;
+  const BandTables* tables = nullptr;
   MatrixLayout layout;
   MatrixIndex matrix = 0;
   std::uint32_t move_parity = 0;
@@ -33,7 +33,7 @@ struct MatrixVisit {
 
 // Returns the products of the visited band that pick the lines of `side`.
 inline const ProductSet& get_product_set(const MatrixVisit& visit, Side side) {
-  return visit.tables->get_array<ProductSet>(visit.tables->product_sets)[side];
+  return visit.tables->product_sets[side];
 }
 
 // The memory of the kernel, which holds the matrix of the current visit.

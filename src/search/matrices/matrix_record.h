@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "search/matrices/block_tables.h"
+#include "search/matrices/band_tables.h"
 #include "search/matrices/word_array.h"
 
 namespace neroli {

@@ -28,7 +28,7 @@ class MatrixStepper final : public DepthStepper {
         accountant_(accountant),
         excess_memory_(accountant.charge_bytes(0)),
         scratch_byte_limit_(scratch_byte_limit),
-        builder_(plan,
+        builder_(plan, cache.get_pool(),
                  std::max(accountant.get_capacity_bytes() + scratch_byte_limit, kMinBuilderBytes),
                  [this](std::size_t byte_count) {
                    // No matrix is visited during a build, so the kernel's memory is unused.
@@ -95,7 +95,7 @@ class MatrixStepper final : public DepthStepper {
 
   struct Band {
     KeyWord index = kMaxPrefix;
-    std::shared_ptr<const BlockTables> tables;
+    std::shared_ptr<const BandTables> tables;
     RoleArray<std::span<const RecordView>> records;
   };
 
@@ -148,7 +148,7 @@ class MatrixStepper final : public DepthStepper {
 
   void plan_prefetches(const Band& band) {
     // A thin depth reads little of the tables.
-    constexpr std::size_t kMaxTableBytesPerRecordByte = 64;
+    constexpr std::size_t kMaxTableBytesPerRecordByte = 32;
     scratch_.prefetches.clear();
     std::size_t parent_bytes = 0;
     for (const RecordView& record : band.records[kPreviousRole])
@@ -161,10 +161,14 @@ class MatrixStepper final : public DepthStepper {
           scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
     }
-    if (band.tables) {
-      const auto bytes = std::as_bytes(std::span(band.tables->words).first(band.tables->shuffles));
-      if (bytes.size() < kMaxTableBytesPerRecordByte * parent_bytes)
-        scratch_.prefetches.add_range(bytes);
+    if (!band.tables) return;
+    const auto prefetch_words = [&](std::span<const std::uint32_t> words) {
+      if (!words.empty() && words.size_bytes() < kMaxTableBytesPerRecordByte * parent_bytes)
+        scratch_.prefetches.add_range(std::as_bytes(words));
+    };
+    prefetch_words(std::span(band.tables->words).first(band.tables->shuffles));
+    for (const auto& arrays : band.tables->neighbors) {
+      for (const SharedWords& array : arrays) prefetch_words(array.get_words());
     }
   }
 
@@ -279,7 +283,7 @@ class MatrixStepper final : public DepthStepper {
   MemoryReservation excess_memory_;
   std::size_t scratch_byte_limit_;
   std::size_t trimmed_bytes_ = 0;  // The scratch memory at the last malloc_trim.
-  BlockBuilder builder_;
+  BandBuilder builder_;
   MatrixScratch scratch_;
   PartitionMap listed_map_;
   std::vector<std::uint32_t> band_owners_;

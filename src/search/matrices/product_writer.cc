@@ -19,12 +19,13 @@ using Crossing = CrossingList::Crossing;
 class ProductWriter {
  public:
   ProductWriter(const MatrixPlan& plan, const CrossingList& list, VectorShape shape,
-                TableLimit& limit, BlockTables& tables)
+                TableLimit& limit, BandTables& tables)
       : parity_count_(plan.move_parity + 1),
         list_(list),
         shape_(shape),
         limit_(limit),
-        tables_(tables) {}
+        tables_(tables),
+        shuffles_(list.maps.size()) {}
 
   std::vector<std::uint32_t> write_product_sets() {
     for (std::uint32_t map = 0; map < list_.maps.size(); ++map)
@@ -36,9 +37,8 @@ class ProductWriter {
       std::ranges::sort(crossings[side], {}, [side](const Crossing* crossing) {
         return get_product_key(*crossing, side);
       });
-    const std::array sets{write_product_set(crossings[kPrefixSide], kPrefixSide),
-                          write_product_set(crossings[kSuffixSide], kSuffixSide)};
-    tables_.product_sets = append_array(tables_, sets);
+    for (const Side side : kSides)
+      tables_.product_sets[side] = write_product_set(crossings[side], side);
     return std::move(shuffle_words_);
   }
 
@@ -47,6 +47,12 @@ class ProductWriter {
   struct MapCost {
     std::uint64_t line_count = 0;
     std::uint64_t instruction_count = 0;
+  };
+
+  // The part of shuffle_words_ that all products with one map share.
+  struct Shuffles {
+    TableOffset offset = 0;
+    std::uint32_t count = 0;
   };
 
   [[nodiscard]] MapCost estimate_cost(std::uint32_t map) const {
@@ -92,6 +98,8 @@ class ProductWriter {
   }
 
   ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side) {
+    // It bounds the successors that the kernel writes at once.
+    constexpr std::ptrdiff_t kMaxCrossingsPerProduct = 256;
     for (auto first = crossings.begin(); first != crossings.end();) {
       const auto end =
           std::find_if(first, std::ranges::next(first, kMaxCrossingsPerProduct, crossings.end()),
@@ -103,10 +111,9 @@ class ProductWriter {
     ProductSet set{.product_count = static_cast<std::uint32_t>(products_[0].size())};
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
       set.window_counts[parity] = windows_[parity].size();
+      windows_[parity].push_back({.starts_crossing = 1});
       set.windows[parity] = append_array(tables_, windows_[parity]);
       limit_.clear_values(windows_[parity]);
-      set.target_lines[parity] = append_array(tables_, target_lines_[parity]);
-      limit_.clear_values(target_lines_[parity]);
       set.products[parity] = append_array(tables_, products_[parity]);
       products_[parity].clear();
     }
@@ -118,59 +125,66 @@ class ProductWriter {
     const MatrixLayout target_layout{{list_.maps[first.maps[kPrefixSide]].target_pitch,
                                       list_.maps[first.maps[kSuffixSide]].target_pitch}};
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
-      std::uint32_t crossing_index = products_[parity].size() * kMaxCrossingsPerProduct;
-      for (const Crossing* crossing : group) {
-        for (const RankRange& range : list_.get_ranges(crossing->maps[side], parity))
-          add_lines(range, parity, crossing_index);
-        ++crossing_index;
+      for (const Crossing* crossing : group)
+        add_windows(list_.get_ranges(crossing->maps[side], parity), crossing == &first,
+                    windows_[parity]);
+      const std::uint32_t map = first.maps[get_other_side(side)];
+      Shuffles& shuffles = shuffles_[map][parity];
+      if (shuffles.count == 0) {
+        shuffles.offset = shuffle_words_.size();
+        shuffles.count = write_shuffles(list_.get_ranges(map, parity), side, tables_.layout, shape_,
+                                        shuffle_words_);
       }
-      const auto ranges = list_.get_ranges(first.maps[get_other_side(side)], parity);
-      ranges_.assign(ranges.begin(), ranges.end());
-      const TableOffset offset = shuffle_words_.size();
       products_[parity].push_back(
-          {first.target_matrix, offset,
-           write_shuffles(ranges_, side, tables_.layout, target_layout, shape_, shuffle_words_)});
+          {first.target_matrix, shuffles.offset, shuffles.count,
+           static_cast<std::uint16_t>(target_layout.get_panel_index(side, 0)),
+           target_layout.pitches[side]});
     }
     std::size_t byte_count =
         std::span(tables_.words).size_bytes() + std::span(shuffle_words_).size_bytes();
+    for (const auto& arrays : tables_.neighbors) {
+      for (const SharedWords& array : arrays) byte_count += array.get_words().size_bytes();
+    }
     limit_.admit_part(byte_count);
-    for (std::uint32_t parity = 0; parity < parity_count_; ++parity)
-      byte_count +=
-          std::span(windows_[parity]).size_bytes() + std::span(target_lines_[parity]).size_bytes();
+    for (const auto& windows : windows_) byte_count += std::span(windows).size_bytes();
     limit_.admit_bytes(list_.get_byte_count() + (2 * byte_count));  // Appending copies the arrays.
   }
 
-  [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t crossing,
-                                       std::uint32_t line) const {
-    const std::uint32_t lane = line - window.first_line;
-    return window.crossing == crossing && lane < shape_.lane_count && window.line_bits >> lane == 0;
-  }
-
-  void add_lines(RankRange range, std::uint32_t parity, std::uint32_t crossing) {
-    std::vector<LineWindow>& windows = windows_[parity];
-    for (std::uint32_t offset = 0; offset < range.size; ++offset)
-      target_lines_[parity].push_back(range.target + offset);
-    while (range.size > 0) {
-      if (windows.empty() || !can_extend_window(windows.back(), crossing, range.source))
-        windows.push_back(
-            {.first_line = static_cast<std::uint16_t>(range.source), .crossing = crossing});
-      LineWindow& window = windows.back();
-      const RankRange part = range.take_front(window.first_line + shape_.lane_count - range.source);
-      window.line_bits |= ((1U << part.size) - 1) << (part.source - window.first_line);
+  // Appends the windows of one crossing.
+  void add_windows(std::span<const RankRange> ranges, bool starts_product,
+                   std::vector<LineWindow>& windows) const {
+    LineWindow window{.starts_crossing = 1, .starts_product = starts_product};
+    for (RankRange range : ranges) {
+      while (range.size > 0) {
+        if (window.line_bits == 0) {
+          window.first_line = range.source;
+          window.first_target = range.target;
+        }
+        const std::uint32_t source_lane = range.source - window.first_line;
+        const std::uint32_t target_lane = range.target - window.first_target;
+        const std::uint32_t lane = std::max(source_lane, target_lane);
+        if (lane >= shape_.lane_count) {
+          windows.push_back(std::exchange(window, {}));
+          continue;
+        }
+        const std::uint32_t bits = (1U << range.take_front(shape_.lane_count - lane).size) - 1;
+        window.line_bits |= bits << source_lane;
+        window.target_bits |= bits << target_lane;
+      }
     }
+    windows.push_back(window);
   }
 
   std::uint32_t parity_count_;
   const CrossingList& list_;
   VectorShape shape_;
   TableLimit& limit_;
-  BlockTables& tables_;
-  std::vector<MapCost> costs_;  // By map.
-  std::vector<RankRange> ranges_;
+  BandTables& tables_;
+  std::vector<MapCost> costs_;                     // By map.
+  std::vector<std::array<Shuffles, 2>> shuffles_;  // By map and parity.
   std::vector<std::uint32_t> shuffle_words_;
   // The current set, by parity.
   std::array<std::vector<LineWindow>, 2> windows_;
-  std::array<std::vector<std::uint16_t>, 2> target_lines_;
   std::array<std::vector<Product>, 2> products_;
 };
 
@@ -178,7 +192,7 @@ class ProductWriter {
 
 std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const CrossingList& list,
                                           VectorShape shape, TableLimit& limit,
-                                          BlockTables& tables) {
+                                          BandTables& tables) {
   return ProductWriter(plan, list, shape, limit, tables).write_product_sets();
 }
 

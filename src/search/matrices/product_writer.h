@@ -1,6 +1,6 @@
 #pragma once
 
-#include "search/matrices/block_tables.h"
+#include "search/matrices/band_tables.h"
 #include "search/matrices/crossing_list.h"
 
 namespace neroli {
@@ -10,7 +10,6 @@ class TableLimit;
 // Sets tables.product_sets to the products of `list`. Returns
 // the words for tables.shuffles.
 std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const CrossingList& list,
-                                          VectorShape shape, TableLimit& limit,
-                                          BlockTables& tables);
+                                          VectorShape shape, TableLimit& limit, BandTables& tables);
 
 }  // namespace neroli

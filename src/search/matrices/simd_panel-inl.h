@@ -149,10 +149,6 @@ HWY_INLINE std::uint8_t* get_bytes(WordArray& array) {
   return reinterpret_cast<std::uint8_t*>(array.get_words());
 }
 
-HWY_INLINE Part load_half_words(const std::uint16_t* values) {
-  return hn::PromoteTo(PartTag(), hn::LoadU(hn::Rebind<std::uint16_t, PartTag>(), values));
-}
-
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

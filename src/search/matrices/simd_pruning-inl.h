@@ -36,8 +36,7 @@ class CrossingPruner {
     for (const std::uint32_t is_parent : {0, 1}) {
       const std::uint32_t parity =
           get_side_parity(visit.matrix, side) ^ (is_parent * visit.move_parity);
-      windows_[is_parent] = {visit.tables->get_array<LineWindow>(set.windows[parity]),
-                             set.window_counts[parity]};
+      windows_[is_parent] = visit.tables->get_array<LineWindow>(set.windows[parity]);
     }
   }
 
@@ -46,7 +45,7 @@ class CrossingPruner {
            visit_.owners[product.target_matrix / kMatricesPerBand] !=
                visit_.owners[visit_.matrix / kMatricesPerBand] &&
            !visit_.parents[side_].empty() && product.shuffle_count > 0 &&
-           visit_.tables->neighbors[side_][get_side_parity(visit_.matrix, side_)] != 0;
+           visit_.tables->has_neighbors(side_, get_side_parity(visit_.matrix, side_));
   }
 
   // Takes the lines of the next crossing of product `product_index` from the front of `lines`, and
@@ -55,43 +54,39 @@ class CrossingPruner {
                                           std::array<std::uint32_t, 2> source_offsets,
                                           const std::uint8_t* line_bits) {
     if (panels_ == nullptr) load_parents();
-    const std::uint32_t crossing =
-        skip_windows(windows_[0], product_index * kMaxCrossingsPerProduct)->crossing;
+    while ((product_count_ += windows_[0]->starts_product) <= product_index) {
+      for (const LineWindow*& windows : windows_)
+        take_crossing(windows, [](const LineWindow& /*window*/) {});
+    }
     std::size_t line_count = 0;
-    take_windows(windows_[0], crossing, [&](const LineWindow& window) HWY_ATTR {
+    take_crossing(windows_[0], [&](const LineWindow& window) HWY_ATTR {
       line_count += hwy::PopCount(select_window_lines(window, line_bits));
     });
-    const Part stamp = broadcast_word(crossing + 1);
-    skip_windows(windows_[1], crossing);
-    take_windows(windows_[1], crossing, [&](const LineWindow& window) HWY_ATTR {
+    const Part stamp = broadcast_word(++last_stamp_);
+    take_crossing(windows_[1], [&](const LineWindow& window) HWY_ATTR {
       std::uint32_t* const stamps = stamps_ + window.first_line;
       store_part(hn::Max(load_part(stamps), permute_selected<true>(stamp, window.line_bits)),
                  stamps);
     });
     const RecordWords crossing_lines =
         std::exchange(lines, lines.subspan(line_count)).first(line_count);
-    return prune_lines(crossing_lines, crossing + 1, source_offsets[0] / kPanelWordCount,
+    return prune_lines(crossing_lines, last_stamp_, source_offsets[0] / kPanelWordCount,
                        source_offsets[1] / kPanelWordCount);
   }
 
   [[nodiscard]] const std::uint32_t* get_panels() const { return panels_; }
 
  private:
-  using Windows = std::span<const LineWindow>;
   // Without a loop, the parents cost no mispredicted branch. More of them seldom prune more.
   static constexpr std::uint32_t kParentCount = 6;
 
-  static const LineWindow* skip_windows(Windows& windows, std::uint32_t crossing) {
-    windows = {std::ranges::find_if(
-                   windows, [&](const LineWindow& window) { return window.crossing >= crossing; }),
-               windows.end()};
-    return windows.data();
-  }
-
-  static HWY_INLINE void take_windows(Windows& windows, std::uint32_t crossing, const auto& visit) {
-    Windows rest = windows;
-    for (; !rest.empty() && rest[0].crossing == crossing; rest = rest.subspan(1)) visit(rest[0]);
-    windows = rest;
+  // Visits the windows of the next crossing, and advances `windows` past them.
+  static HWY_INLINE void take_crossing(const LineWindow*& windows, const auto& visit) {
+    const LineWindow* window = windows;
+    do {
+      visit(*window++);
+    } while (window->starts_crossing == 0);
+    windows = window;
   }
 
   HWY_NOINLINE void load_parents() {
@@ -121,12 +116,8 @@ class CrossingPruner {
   [[nodiscard]] HWY_INLINE RecordWords prune_lines(RecordWords lines, std::uint32_t stamp,
                                                    std::size_t first_index,
                                                    std::size_t last_index) const {
-    const BlockTables& tables = *visit_.tables;
-    const std::uint32_t parity = get_side_parity(visit_.matrix, side_);
-    const auto* const offsets = tables.get_array<std::uint32_t>(tables.neighbors[side_][parity]);
-    const auto* const direct_counts =
-        tables.get_array<std::uint8_t>(tables.direct_counts[side_][parity]);
-    const auto* const neighbors = tables.get_array<std::uint16_t>(0);
+    const NeighborLists neighbors =
+        visit_.tables->get_neighbors(side_, get_side_parity(visit_.matrix, side_));
     const std::uint32_t* const matrix = scratch_.panels.get_words();
     const std::size_t pitch = visit_.layout.pitches[side_];
     // The vector stores could alias the members.
@@ -135,11 +126,12 @@ class CrossingPruner {
     std::uint32_t* end = lines_;
     for (const std::uint32_t picked : lines) {
       const std::size_t line = picked % kHeaderUnit;
-      const std::uint16_t* const list = neighbors + offsets[line];
+      const std::uint16_t* const list = neighbors.get_list(line).data();
+      const std::size_t direct_count = neighbors.count_direct_moves(line);
       std::array<std::uint32_t, kParentCount> parent_lines{};
       std::array<std::uint32_t, kParentCount> masks{};
       for (std::uint32_t rank = 0; rank < kParentCount; ++rank) {
-        masks[rank] = -(static_cast<std::uint32_t>(rank < direct_counts[line]) &
+        masks[rank] = -(static_cast<std::uint32_t>(rank < direct_count) &
                         static_cast<std::uint32_t>(stamps[list[rank]] == stamp));
         parent_lines[rank] = list[rank] & masks[rank];
       }
@@ -167,11 +159,14 @@ class CrossingPruner {
   Side side_;
   MatrixScratch& scratch_;
   std::uint32_t first_index_;
-  std::array<Windows, 2> windows_;   // The unread ones of this matrix, and of its parents'.
+  std::uint32_t product_count_ = 0;  // Of which a crossing has been read.
+  std::uint32_t last_stamp_ = 0;     // Each pruned crossing has the next one.
+  std::array<const LineWindow*, 2>
+      windows_{};                    // The unread ones of this matrix, and of its parents'.
   std::uint32_t* panels_ = nullptr;  // In the layout of the matrix.
   std::uint32_t* parents_ = nullptr;
   std::uint32_t* parent_offsets_ = nullptr;  // By panel index.
-  std::uint32_t* stamps_ = nullptr;          // By line of the parents: its last crossing + 1.
+  std::uint32_t* stamps_ = nullptr;  // By line of the parents: the stamp of its last crossing.
   std::uint32_t* lines_ = nullptr;
 };
 

@@ -51,8 +51,10 @@ class ShuffleSource {
 class ShuffleLayer {
  public:
   ShuffleLayer() = default;
-  HWY_INLINE explicit ShuffleLayer(const std::uint32_t* layer_words) {
-    const Part codes = load_part(layer_words);
+  // Advances `words` past the layer.
+  HWY_INLINE explicit ShuffleLayer(const std::uint32_t*& words) {
+    const std::uint32_t lane_bits = *words++;
+    const Part codes = hn::Xor(read_part(lane_bits, 0, words), broadcast_word(kEmptyField));
     const Part all_bits = broadcast_word(~0U);
     low_indices_ = hn::ShiftRight<5>(codes);
     high_indices_ = hn::Sub(low_indices_, all_bits);

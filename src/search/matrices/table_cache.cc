@@ -11,10 +11,21 @@ constexpr std::uint64_t kUnlimited = ~std::uint64_t{0};
 // The search has probably left a band that it has not visited for this many depths.
 constexpr std::uint64_t kIdleDepthCount = 12;
 
+// Returns the bytes of the arrays in the pool that no other band refers to.
+std::uint64_t count_unshared_bytes(const BandTables& tables) {
+  std::uint64_t byte_count = 0;
+  for (const auto& arrays : tables.neighbors) {
+    for (const SharedWords& array : arrays)
+      byte_count += array.data.use_count() == 1 ? array.get_words().size_bytes() : 0;
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 TableCache::TableCache(const MatrixPlan& plan, MemoryAccountant accountant)
-    : plan_(plan),
+    : pool_(accountant),
+      plan_(plan),
       accountant_(std::move(accountant)),
       pages_((plan.band_count / kPageSize) + 1),
       evictor_(accountant_.add_evictor(
@@ -28,15 +39,14 @@ TableCache::LockedEntry TableCache::lock_entry(std::uint64_t band) {
   return {std::move(lock), (*page)[band % kPageSize]};
 }
 
-std::shared_ptr<const BlockTables> TableCache::find_tables(std::uint64_t band,
-                                                           std::uint64_t depth) {
+std::shared_ptr<const BandTables> TableCache::find_tables(std::uint64_t band, std::uint64_t depth) {
   const auto [lock, entry] = lock_entry(band);
   entry.depth = depth;
   return entry.tables;
 }
 
-std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint64_t band, std::uint64_t depth,
-                                                          BlockBuilder& builder) {
+std::shared_ptr<const BandTables> TableCache::get_tables(std::uint64_t band, std::uint64_t depth,
+                                                         BandBuilder& builder) {
   if (auto tables = find_tables(band, depth)) return tables;
   // Reusing the memory of idle tables is much cheaper than touching new pages.
   if (std::uint64_t swept_depth = swept_depth_;
@@ -47,7 +57,7 @@ std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint64_t band, st
   return add_tables(band, builder);
 }
 
-void TableCache::prepare_tables(std::uint64_t band, BlockBuilder& builder) {
+void TableCache::prepare_tables(std::uint64_t band, BandBuilder& builder) {
   if (accountant_.get_available_bytes(MemoryClass::kEvictable) <
       accountant_.get_capacity_bytes() / 2)
     return;
@@ -56,11 +66,10 @@ void TableCache::prepare_tables(std::uint64_t band, BlockBuilder& builder) {
   add_tables(band, builder);
 }
 
-std::shared_ptr<const BlockTables> TableCache::add_tables(std::uint64_t band,
-                                                          BlockBuilder& builder) {
-  auto tables = std::make_shared<const BlockTables>(builder.build_tables(band));
+std::shared_ptr<const BandTables> TableCache::add_tables(std::uint64_t band, BandBuilder& builder) {
+  auto tables = std::make_shared<const BandTables>(builder.build_tables(band));
   const std::size_t byte_count =
-      sizeof(BlockTables) + (tables->words.capacity() * sizeof(std::uint32_t));
+      sizeof(BandTables) + (tables->words.capacity() * sizeof(std::uint32_t));
   // Every depth visits the bands in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
@@ -83,10 +92,13 @@ void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth)
   std::ranges::sort(bands_by_depth);
   std::uint64_t freed_bytes = 0;
   for (const auto& [depth, band] : bands_by_depth) {
-    if (freed_bytes >= byte_count) return;
+    if (freed_bytes >= byte_count) break;
     const auto [lock, entry] = lock_entry(band);
-    freed_bytes += std::exchange(entry, {nullptr, {}, depth}).memory.get_byte_count();
+    const Entry evicted = std::exchange(entry, {nullptr, {}, depth});
+    if (evicted.tables)
+      freed_bytes += evicted.memory.get_byte_count() + count_unshared_bytes(*evicted.tables);
   }
+  if (freed_bytes > 0) pool_.remove_expired_entries();
 }
 
 }  // namespace neroli

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/memory_accountant.h"
-#include "search/matrices/block_builder.h"
+#include "search/matrices/band_builder.h"
 
 namespace neroli {
 
@@ -20,19 +20,22 @@ class TableCache {
   TableCache(const MatrixPlan& plan, MemoryAccountant accountant);
 
   // Builds the tables unless they are cached. Throws RepresentationError.
-  std::shared_ptr<const BlockTables> get_tables(std::uint64_t band, std::uint64_t depth,
-                                                BlockBuilder& builder);
+  std::shared_ptr<const BandTables> get_tables(std::uint64_t band, std::uint64_t depth,
+                                               BandBuilder& builder);
   // Returns nullptr unless the tables are cached.
-  std::shared_ptr<const BlockTables> find_tables(std::uint64_t band, std::uint64_t depth);
+  std::shared_ptr<const BandTables> find_tables(std::uint64_t band, std::uint64_t depth);
   // Builds the tables of a band that has never been visited, if memory is ample. They do not count
   // as idle before their first visit. Throws RepresentationError.
-  void prepare_tables(std::uint64_t band, BlockBuilder& builder);
+  void prepare_tables(std::uint64_t band, BandBuilder& builder);
+
+  // The pool for the builders.
+  WordPool& get_pool() { return pool_; }
 
  private:
   static constexpr std::uint64_t kUnvisited = ~std::uint64_t{0} - 1;
 
   struct Entry {
-    std::shared_ptr<const BlockTables> tables;
+    std::shared_ptr<const BandTables> tables;
     MemoryReservation memory;
     std::uint64_t depth = kUnvisited;  // Of the last visit.
   };
@@ -49,7 +52,7 @@ class TableCache {
 
   std::mutex& get_mutex(std::size_t page) { return mutexes_[page % mutexes_.size()].mutex; }
   LockedEntry lock_entry(std::uint64_t band);
-  std::shared_ptr<const BlockTables> add_tables(std::uint64_t band, BlockBuilder& builder);
+  std::shared_ptr<const BandTables> add_tables(std::uint64_t band, BandBuilder& builder);
   // Drops the tables of the earliest visits before `end_depth`, until `byte_count` bytes are free.
   void evict_tables(std::uint64_t byte_count, std::uint64_t end_depth);
 
@@ -57,6 +60,7 @@ class TableCache {
     std::mutex mutex;
   };
   std::array<AlignedMutex, 256> mutexes_;
+  WordPool pool_;
   const MatrixPlan& plan_;
   MemoryAccountant accountant_;
   std::vector<std::unique_ptr<Page>> pages_;

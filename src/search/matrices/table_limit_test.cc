@@ -56,7 +56,7 @@ TEST(TableLimitTest, BoundsTheGoalMasks) {
       const MatrixBand band = plan->find_band(index);
       for (const Side side : kSides) lines[side].load_strip(band.node, band.strips[side]);
       TableLimit limit(max_bytes);
-      BlockTables tables;
+      BandTables tables;
       tables.words.assign(1, 0);
       write_goal_masks(plan->rules.goals, lines, limit, tables);
     }

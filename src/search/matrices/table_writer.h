@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "search/matrices/block_tables.h"
+#include "search/matrices/band_tables.h"
 
 namespace neroli {
 
@@ -58,14 +58,14 @@ class TableLimit {
 };
 
 // Appends zeros to tables.words, and returns their offset.
-inline TableOffset allocate_words(BlockTables& tables, std::size_t word_count) {
+inline TableOffset allocate_words(BandTables& tables, std::size_t word_count) {
   tables.words.resize(tables.words.size() + word_count);
   return tables.words.size() - word_count;
 }
 
 // Appends the bytes of `values` in the same way.
 template <typename Values>
-TableOffset append_array(BlockTables& tables, const Values& values) {
+TableOffset append_array(BandTables& tables, const Values& values) {
   const auto bytes = std::as_bytes(std::span(values));
   const TableOffset offset = allocate_words(tables, (bytes.size() + 3) / 4);
   std::ranges::copy(bytes, reinterpret_cast<std::byte*>(tables.words.data() + offset));

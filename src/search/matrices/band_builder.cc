@@ -1,9 +1,6 @@
-#include "search/matrices/block_builder.h"
+#include "search/matrices/band_builder.h"
 
 #include <algorithm>
-#include <bit>
-#include <iterator>
-#include <numeric>
 #include <utility>
 
 #include "base/bits.h"
@@ -14,15 +11,16 @@
 
 namespace neroli {
 
-BlockBuilder::BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes,
-                           std::function<void(std::size_t)> charge_bytes)
+BandBuilder::BandBuilder(const MatrixPlan& plan, WordPool& pool, std::size_t max_bytes,
+                         std::function<void(std::size_t)> charge_bytes)
     : plan_(plan),
+      pool_(pool),
       max_bytes_(max_bytes),
       charge_bytes_(std::move(charge_bytes)),
       lines_{LineSet(plan.board, plan.graph, kPrefixSide),
              LineSet(plan.board, plan.graph, kSuffixSide)} {}
 
-void BlockBuilder::visit_closed_moves(Side side, const auto& visit, const auto& finish_move) {
+void BandBuilder::visit_closed_moves(Side side, const auto& visit, const auto& finish_move) {
   const LineSet& lines = lines_[side];
   LineSet::Bitmap& sources = bitmaps_[0];
   LineSet::Bitmap& targets = bitmaps_[1];
@@ -44,56 +42,45 @@ void BlockBuilder::visit_closed_moves(Side side, const auto& visit, const auto& 
   }
 }
 
-void BlockBuilder::write_neighbors(Side side, TableLimit& limit) {
+void BandBuilder::write_neighbors(Side side, TableLimit& limit) {
   const LineSet& lines = lines_[side];
-  const auto add_edges = [&](std::uint32_t source, std::uint32_t target, bool is_direct) {
+  // A failed build can have left some.
+  for (NeighborWriter& writer : neighbor_writers_) writer.clear_moves();
+  const auto add_moves = [&](std::uint32_t source, std::uint32_t target, bool is_direct) {
     const std::uint32_t source_rank = lines.get_rank(source);
     const std::uint32_t target_rank = lines.get_rank(target);
-    edges_[lines.get_parity(source)][is_direct ? 1 : 0].push_back({source_rank, target_rank});
-    edges_[lines.get_parity(target)][is_direct ? 1 : 0].push_back({target_rank, source_rank});
+    neighbor_writers_[lines.get_parity(source)].add_move(source_rank, target_rank, is_direct);
+    neighbor_writers_[lines.get_parity(target)].add_move(target_rank, source_rank, is_direct);
+  };
+  // A move, its copy in a growing array, and its neighbor in the lists of both sides and the pool.
+  constexpr std::size_t kBytesPerMove = 16;
+  const auto admit_moves = [&] {
+    const std::size_t move_count =
+        neighbor_writers_[0].count_moves() + neighbor_writers_[1].count_moves();
+    limit.admit_bytes(crossings_.get_byte_count() + (kBytesPerMove * move_count));
   };
   for (const auto& [map, is_direct] : crossings_.inner_maps[side]) {
     for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
       for (const RankRange& range : crossings_.get_ranges(map, parity)) {
         for (std::uint32_t offset = 0; offset < range.size; ++offset)
-          edges_[parity][is_direct ? 1 : 0].push_back(
-              {range.source + offset, range.target + offset});
+          neighbor_writers_[parity].add_move(range.source + offset, range.target + offset,
+                                             is_direct);
       }
     }
+    admit_moves();
   }
-  visit_closed_moves(side, add_edges, [&] {
-    std::size_t byte_count = 0;
-    for (const auto& [edges, direct_edges] : edges_)
-      byte_count += std::span(edges).size_bytes() + std::span(direct_edges).size_bytes();
-    limit.admit_part(byte_count);
-  });
+  visit_closed_moves(side, add_moves, admit_moves);
   for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
-    auto& [edges, direct_edges] = edges_[parity];
-    if (edges.empty() && direct_edges.empty()) continue;
-    // A count that wraps around only prunes less.
-    direct_counts_.assign(lines.get_line_counts()[parity], 0);
-    for (const auto& [source, target] : direct_edges) ++direct_counts_[source];
-    tables_.direct_counts[side][parity] = append_array(tables_, direct_counts_);
-    edges.insert(edges.end(), direct_edges.begin(), direct_edges.end());
-    limit.clear_values(direct_edges);
-    // Each line's offset starts at the end of its list, and moves to the start.
-    offsets_.assign(lines.get_line_counts()[parity] + 1, 0);
-    for (const auto& [source, target] : edges) ++offsets_[source];
-    tables_.max_neighbor_count = std::max(tables_.max_neighbor_count, std::ranges::max(offsets_));
-    const std::uint32_t first_offset = 2 * (tables_.words.size() + offsets_.size());
-    std::inclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin(), std::plus(),
-                        first_offset);
-    neighbors_.resize(edges.size());
-    for (const auto& [source, target] : edges)
-      neighbors_[--offsets_[source] - first_offset] = target;
-    tables_.neighbors[side][parity] = append_array(tables_, offsets_);
-    limit.clear_values(edges);
-    append_array(tables_, neighbors_);
-    limit.clear_values(neighbors_);
+    NeighborWriter& writer = neighbor_writers_[parity];
+    if (writer.count_moves() == 0) continue;
+    const auto [words, max_list_size] = writer.write_lists(lines.get_line_counts()[parity]);
+    tables_.neighbors[side][parity] = pool_.share_words(words);
+    tables_.max_neighbor_count = std::max(tables_.max_neighbor_count, max_list_size);
+    if (limit.is_large_band()) writer = {};
   }
 }
 
-BlockTables BlockBuilder::build_tables(BandIndex index) {
+BandTables BandBuilder::build_tables(BandIndex index) {
   const MatrixBand band = plan_.find_band(index);
   TableLimit limit(max_bytes_, charge_bytes_);
   // Offset 0 means that there is no table.
@@ -102,8 +89,8 @@ BlockTables BlockBuilder::build_tables(BandIndex index) {
   for (const Side side : kSides) tables_.line_counts[side] = band.strips[side].get_line_counts();
   constexpr std::size_t kBytesPerLine = 32;
   std::size_t line_bytes = 0;
-  for (const LineStrip& strip : band.strips)
-    line_bytes += kBytesPerLine * (strip.get_line_counts()[0] + strip.get_line_counts()[1]);
+  for (const ByParity& counts : tables_.line_counts)
+    line_bytes += kBytesPerLine * (counts[0] + counts[1]);
   limit.admit_part(line_bytes / 2);
   max_line_bytes_ = std::max(max_line_bytes_, line_bytes);
   for (const Side side : kSides) lines_[side].load_strip(band.node, band.strips[side]);
@@ -119,7 +106,9 @@ BlockTables BlockBuilder::build_tables(BandIndex index) {
     tables_.words.reserve(tables_.words.size() + shuffle_words.size() + kPanelWordCount);
   tables_.shuffles = append_array(tables_, shuffle_words);
   allocate_words(tables_, kPanelWordCount);
-  return limit.is_large_band() ? std::exchange(tables_, {}) : tables_;
+  BandTables tables = limit.is_large_band() ? std::exchange(tables_, {}) : tables_;
+  tables_.neighbors = {};
+  return tables;
 }
 
 }  // namespace neroli
