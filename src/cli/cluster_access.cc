@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -57,9 +56,11 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     if (!body.at("coordinator_id").is_null()) {
       status.coordinator_id = body.at("coordinator_id").get<NodeId>();
     }
+  } catch (const client::ConnectionRefusedError& error) {
+    status.detail = error.what();
+    status.has_refused_connection = true;
   } catch (const client::ConnectionError& error) {
     status.detail = error.what();
-    status.has_refused_connection = status.detail == std::generic_category().message(ECONNREFUSED);
   }
   return status;
 }

@@ -65,6 +65,8 @@ class HttpConnection::Implementation {
       }
       if (is_timeout && is_upload_slow_)
         throw SlowResponseError("the request timed out after a slow upload");
+      if (error.code() == boost::system::errc::connection_refused)
+        throw ConnectionRefusedError(error.code().message());
       throw ConnectionError(error.code().message());
     }
   }

@@ -41,6 +41,12 @@ class ConnectionError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// No server listens on the endpoint's port.
+class ConnectionRefusedError : public ConnectionError {
+ public:
+  using ConnectionError::ConnectionError;
+};
+
 // The timeout expired after the header of the response had arrived, or after a slow upload.
 class SlowResponseError : public ConnectionError {
  public:
