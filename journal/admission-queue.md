@@ -21,6 +21,7 @@ back. Nine known issues had the form "A holds what B needs, whatever their prior
 
 - Granting phase by phase looped forever: a paused analysis was granted again before the search that had paused it. The first claims of all phases are now merged by rank.
 - A stopping driver polled only itself for a job that its successor had queued, gave up after 3 s, and lost the search. It now asks the node that the record names.
+- A search that was parked after its node had begun to stop was never resumed, so the stop took its whole 60 s. A test of random stops and crashes found it.
 - A small job failed beside large ones on a node that cannot spill, although its runs had 168 kB: the large jobs' tasks held the headroom. Exempting 512 KiB from
   spilling was not enough. Small attempts are now exempt whatever the headroom, within the limit of all runs.
 - We expected admission to keep three nodes of 64 MiB with 90 large jobs within their memory during a stop. The stop now takes 12 to 14 s and hands over all

@@ -61,15 +61,31 @@ TEST_P(ParkedSearchTest, KeepsItsWorkAcrossAPlannedStop) {
   EXPECT_EQ(get_probe_counts()["engine.restart_at_depth_zero"], restart_count);
 }
 
-TEST_P(ParkedSearchTest, SurvivesACrashOfItsDriver) {
-  simulator_.restart_node(0);
+TEST_P(ParkedSearchTest, SurvivesRandomStopsAndCrashes) {
+  Random random(GetParam());
+  for (int fault_count = 0; fault_count < 30; ++fault_count) {
+    const NodeId node_id = fault_count == 0 ? 0 : random.draw_integer(0, GetParam() - 1);
+    if (random.draw_boolean(0.5)) {
+      const auto is_released = std::make_shared<bool>(false);
+      job_.cluster.get_service(node_id).hand_over_searches([is_released] { *is_released = true; });
+      EXPECT_TRUE(simulator_.run_until([&] { return *is_released; }, 60s))
+          << "fault_count=" << fault_count;
+    }
+    simulator_.restart_node(node_id);
+    simulator_.run_for(std::chrono::milliseconds(random.draw_integer(200, 5000)));
+  }
   for (const std::string& job_id : job_ids_) {
     job_.select_job(job_id);
-    EXPECT_EQ(job_.wait_for_end(0).outcome.value().result, get_large_job_puzzle().result);
+    const SearchOutcome outcome = job_.wait_for_end(0).outcome.value();
+    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+    const std::uint64_t position_count = outcome.result.reachable_positions;
+    EXPECT_GE(outcome.statistics.positions_expanded, position_count);
+    EXPECT_LE(outcome.statistics.positions_expanded,
+              position_count * (outcome.statistics.recoveries + 1));
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(NodeCounts, ParkedSearchTest, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, ParkedSearchTest, testing::Values(1, 2, 3, 5));
 
 TEST(AdmissionTest, AnalysisPausesADistributedSearchOfALowerPriority) {
   for (const NodeId driver_id : {0, 1}) {

@@ -87,7 +87,8 @@ bool JobDriver::suspend_alone() {
 
 bool JobDriver::handle_leave(NodeId node_id) {
   const bool is_own_stop = node_id == environment_.node_id;
-  if (is_parked_ && is_own_stop && !std::exchange(must_save_search_, true)) {
+  if (is_parked_ && is_own_stop && !request_.claim->is_waiting()) {
+    must_save_search_ = true;
     leaving_ids_.insert(node_id);
     request_.claim->request_grant({JobPhase::kHandover, claimed_bytes_},
                                   [weak_self = weak_from_this()] {
