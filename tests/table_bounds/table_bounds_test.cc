@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
 #include <array>
@@ -56,6 +57,17 @@ void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bou
   }
 }
 
+void verify_vector_targets(const PositionSpace& space, const LowerBound& bound,
+                           const std::vector<Position>& positions,
+                           const std::vector<MoveBound>& expected_bounds) {
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_EQ(evaluate_positions(space, bound, positions), expected_bounds)
+        << "target=" << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
 struct FamilyCoverage {
   int bound_count = 0;
   int exact_count = 0;  // Bounds that equal all goal distances, of which some exceed 3.
@@ -88,6 +100,7 @@ void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
       const auto rebuilt = family->build_bound(level, 0, create_reversed_context());
       ASSERT_EQ(evaluate_positions(*space, *rebuilt, graph->positions), bounds);
     }
+    if (seed % 5 == 1) verify_vector_targets(*space, *bound, graph->positions, bounds);
     ++coverage.bound_count;
     if (std::ranges::max(bounds) <= 3 || bounds[0] == kInfiniteBound) continue;
     ++(std::ranges::equal(bounds, graph->goal_distances) ? coverage.exact_count

@@ -17,7 +17,7 @@ inline constexpr RuleSet kAbstractBoardRules = kBlockedStepsRule | kStopsRule;
 // placement of a table would take longer than its search.
 bool can_build_tables(const Puzzle& puzzle, const RuleTable& rules);
 
-// The index of an anchor in PieceKind::anchors. It is signed because SSE2 compares only those.
+// The index of an anchor in PieceKind::anchors.
 using Slot = std::int16_t;
 inline constexpr Slot kNoSlot = -1;
 

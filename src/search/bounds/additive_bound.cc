@@ -10,6 +10,7 @@
 #include "search/bounds/additive_plan.h"
 #include "search/bounds/class_partition.h"
 #include "search/bounds/column_evaluator.h"
+#include "search/bounds/column_kernels.h"
 #include "search/bounds/level_cache.h"
 #include "search/bounds/pattern_table.h"
 
@@ -46,9 +47,9 @@ class AdditiveEvaluator final : public ColumnEvaluator {
         tables_(tables),
         distances_(tables.plan.lookups.size()) {
     for (const PatternLookup& lookup : tables.plan.lookups) {
-      std::vector<const Slot*>& maps = slot_maps_.emplace_back();
+      std::vector<const std::vector<Slot>*>& maps = slot_maps_.emplace_back();
       for (const std::size_t kind : tables.plan.patterns[lookup.pattern_index].list_piece_kinds())
-        maps.push_back(tables.slot_maps.at({lookup.symmetry_index, kind}).data());
+        maps.push_back(&tables.slot_maps.at({lookup.symmetry_index, kind}));
       slots_.resize(std::max(slots_.size(), maps.size()));
     }
   }
@@ -82,11 +83,11 @@ class AdditiveEvaluator final : public ColumnEvaluator {
     const PatternLookup& lookup = tables_.plan.lookups[lookup_index];
     for (std::size_t index = 0; index < lookup.piece_indices.size(); ++index) {
       map_column(decoder.get_anchors()[lookup.piece_indices[index]],
-                 slot_maps_[lookup_index][index], row_count, slots_[index]);
+                 *slot_maps_[lookup_index][index], row_count, slots_[index]);
     }
     if (!decoder.get_empty_cells().empty()) {
-      map_column(decoder.get_empty_cells()[0],
-                 tables_.symmetries[lookup.symmetry_index].images.data(), row_count, empty_cells_);
+      map_column(decoder.get_empty_cells()[0], tables_.symmetries[lookup.symmetry_index].images,
+                 row_count, empty_cells_);
     }
     tables_.tables[lookup.pattern_index]->find_entries(slots_, empty_cells_, row_count,
                                                        entries_[lookup_index % 2]);
@@ -109,7 +110,7 @@ class AdditiveEvaluator final : public ColumnEvaluator {
   }
 
   const AdditiveTables& tables_;
-  std::vector<std::vector<const Slot*>> slot_maps_;  // By lookup, then by piece.
+  std::vector<std::vector<const std::vector<Slot>*>> slot_maps_;  // By lookup, then by piece.
   std::vector<BatchColumn<Slot>> slots_;
   BatchColumn<CellIndex> empty_cells_{};
   std::array<BatchColumn<const std::uint8_t*>, 2> entries_{};

@@ -5,6 +5,7 @@
 
 #include "search/bounds/anonymous_table.h"
 #include "search/bounds/column_evaluator.h"
+#include "search/bounds/column_kernels.h"
 #include "search/bounds/level_cache.h"
 
 namespace neroli {
@@ -43,14 +44,14 @@ class AnonymousEvaluator final : public ColumnEvaluator {
     const AnonymousTable& table = tables_.table;
     auto slots = piece_slots_.begin();
     for (const std::size_t class_index : tables_.plan.kept_classes) {
-      const Slot* slot_by_anchor =
-          board.kinds[board.kind_indices[class_index]].slot_by_anchor.data();
+      const std::vector<Slot>& slot_by_anchor =
+          board.kinds[board.kind_indices[class_index]].slot_by_anchor;
       for (const BatchColumn<CellIndex>& anchors : decoder.get_anchors().subspan(
                board.first_piece_indices[class_index], board.count_pieces(class_index)))
         map_column(anchors, slot_by_anchor, bounds.size(), *slots++);
     }
     for (std::size_t index = 0; index < empty_slots_.size(); ++index) {
-      map_column(decoder.get_empty_cells()[index], slot_by_cell_.data(), bounds.size(),
+      map_column(decoder.get_empty_cells()[index], slot_by_cell_, bounds.size(),
                  empty_slots_[index]);
     }
     BatchColumn<std::uint32_t> placements;

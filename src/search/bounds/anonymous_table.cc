@@ -322,7 +322,7 @@ BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPla
                              (edge_count * sizeof(EmptySetGraph::Edge)) +
                              (2 * (kept_cost.index_byte_count + kept_cost.temporary_byte_count)),
           .work = (2 * kept_cost.graph_work) + kept_cost.table_work +
-                  (edge_count * (kept_size.node_count + 600) / 300)};
+                  (edge_count * (kept_size.node_count + 700) / 180)};
 }
 
 }  // namespace neroli

@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "search/bounds/column_kernels.h"
+
 namespace neroli {
 
 double count_arrangements(const Pattern& pattern) {
@@ -78,22 +80,17 @@ void ArrangementRanker::rank_columns(std::span<const BatchColumn<Slot>> slots,
   for (const std::vector<ClassTerms>& classes : sections_) {
     // The digit of a section's last class is always 0.
     for (const ClassTerms& terms : std::span(classes).first(classes.size() - 1)) {
-      if (terms.end_index == terms.first_index + 1) {
-        // One piece's terms are multiples of the digit's weight, so they need no lookup. Ranks are
-        // computed modulo 2^16.
-        BatchColumn<Slot> sums{};
-        for (std::size_t other = terms.end_index; other < terms.section_end_index; ++other)
-          add_if_less(slots[other], slots[terms.first_index], static_cast<Slot>(terms.terms[1]),
-                      sums);
-        for (std::size_t row = 0; row < kDecoderBatchSize; ++row) ranks[row] += sums[row];
+      const auto own_slots = slots.first(terms.end_index).subspan(terms.first_index);
+      const auto later_slots = slots.first(terms.section_end_index).subspan(terms.end_index);
+      // The terms of a single piece are multiples of the digit's weight.
+      if (own_slots.size() == 1) {
+        add_smaller_counts(later_slots, own_slots[0], terms.terms[1], ranks);
         continue;
       }
-      for (std::size_t index = terms.first_index; index < terms.end_index; ++index) {
-        BatchColumn<Slot> term_indices{};
-        for (std::size_t other = terms.first_index; other < terms.section_end_index; ++other) {
-          add_if_less(slots[other], slots[index], other < terms.end_index ? kTermStride + 1 : 1,
-                      term_indices);
-        }
+      for (const BatchColumn<Slot>& column : own_slots) {
+        BatchColumn<std::uint16_t> term_indices{};
+        add_smaller_counts(own_slots, column, kTermStride + 1, term_indices);
+        add_smaller_counts(later_slots, column, 1, term_indices);
         for (std::size_t row = 0; row < row_count; ++row)
           ranks[row] += terms.terms[term_indices[row]];
       }

@@ -35,14 +35,6 @@ class ColumnEvaluator : public BoundEvaluator {
   std::unique_ptr<BatchDecoder> decoder_;
 };
 
-// Replaces each of the first `row_count` cells by its element of `images`.
-template <typename Value>
-void map_column(const BatchColumn<CellIndex>& cells, const Value* images, std::size_t row_count,
-                BatchColumn<Value>& output) {
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < row_count; ++row) output[row] = images[cells[row]];
-}
-
 // A bound that consists of the exact goal distances of abstractions, and so is consistent.
 template <typename Tables, typename Evaluator>
 class TableBound final : public LowerBound {

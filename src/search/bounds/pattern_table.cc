@@ -264,7 +264,7 @@ PatternCost estimate_pattern_cost(const AbstractBoard& board, const Pattern& pat
                                   (edge_count * sizeof(PatternGraph::Edge)) + (node_count * 40) +
                                   (row_size * 64),
           .graph_work = (placement_count * 4) + edge_count,
-          .table_work = (edge_count * (row_size + 160) / 80) + reordering_count};
+          .table_work = (edge_count * (row_size + 60) / 50) + reordering_count};
 }
 
 }  // namespace neroli

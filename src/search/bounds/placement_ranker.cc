@@ -1,9 +1,12 @@
 #include "search/bounds/placement_ranker.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <ranges>
 
 #include "base/check.h"
+#include "search/bounds/column_kernels.h"
 #include "search/keys/key_array.h"
 
 namespace neroli {
@@ -73,16 +76,25 @@ std::size_t PlacementRanker::move_piece(std::span<Slot> slots, std::size_t piece
 
 void PlacementRanker::rank_columns(std::span<const BatchColumn<Slot>> slots, std::size_t row_count,
                                    BatchColumn<std::uint32_t>& ranks) const {
+  // By piece: the index of its term, as if the pieces of each section were in order.
+  std::array<BatchColumn<std::uint16_t>, kMaxSectionSize> term_indices;
   ranks.fill(0);
-  for (std::size_t index = 0; index < pieces_.size(); ++index) {
-    const PieceTerms& section = pieces_[index];
-    BatchColumn<Slot> term_indices = slots[index];
-    for (std::size_t other = section.first_index; other < section.end_index; ++other) {
-      if (other != index)
-        add_if_less(slots[other], slots[index], static_cast<Slot>(term_stride_), term_indices);
+  for (std::size_t first = 0; first < pieces_.size(); first = pieces_[first].end_index) {
+    const auto section_slots = slots.first(pieces_[first].end_index).subspan(first);
+    for (std::size_t index = 0; index < section_slots.size(); ++index) {
+      std::memcpy(&term_indices[index], &section_slots[index], sizeof(term_indices[index]));
+      add_smaller_counts(section_slots, section_slots[index],
+                         static_cast<std::uint16_t>(term_stride_), term_indices[index]);
     }
-    const std::uint32_t* terms = &terms_[section.first_index * term_stride_];
-    for (std::size_t row = 0; row < row_count; ++row) ranks[row] += terms[term_indices[row]];
+    const std::uint32_t* terms = &terms_[first * term_stride_];
+    specialize_word_count(section_slots.size(), [&](auto piece_count) {
+      for (std::size_t row = 0; row < row_count; ++row) {
+        std::uint32_t rank = ranks[row];
+        for (std::size_t index = 0; index < piece_count; ++index)
+          rank += terms[term_indices[index][row]];
+        ranks[row] = rank;
+      }
+    });
   }
 }
 

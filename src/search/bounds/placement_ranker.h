@@ -83,17 +83,4 @@ class RankSample {
   std::vector<std::uint32_t> ranks_;
 };
 
-// Adds `weight` to each row of `sums` in which `left` is less than `right`.
-inline void add_if_less(const BatchColumn<Slot>& left, const BatchColumn<Slot>& right, Slot weight,
-                        BatchColumn<Slot>& sums) {
-  // g++ fuses a scalar loop with those of the callers, and then does not vectorize it.
-  using Slots [[gnu::vector_size(16), gnu::aligned(sizeof(Slot)), gnu::may_alias]] = Slot;
-  using Sums [[gnu::vector_size(16), gnu::aligned(sizeof(Slot)), gnu::may_alias]] = std::uint16_t;
-  for (std::size_t row = 0; row < kDecoderBatchSize; row += sizeof(Slots) / sizeof(Slot)) {
-    const Slots is_less =
-        *reinterpret_cast<const Slots*>(&left[row]) < *reinterpret_cast<const Slots*>(&right[row]);
-    *reinterpret_cast<Sums*>(&sums[row]) += __builtin_convertvector(is_less & weight, Sums);
-  }
-}
-
 }  // namespace neroli
