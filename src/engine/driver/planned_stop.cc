@@ -47,9 +47,11 @@ void PlannedStop::add_released_jobs(const std::map<std::string, NodeId>& driver_
 }
 
 // In a narrow depth, a driver releases this node before the other members have its last frames and
-// acknowledgements. They would report its exit as a failure.
+// acknowledgements. They would report its exit as a failure. The last acknowledgement gets one more
+// poll to arrive, because the exit can reset its connection.
 bool PlannedStop::extend_for_exchange() {
-  return driverless_poll_counts_.empty() && node_.has_unfinished_exchange() &&
+  const bool was_exchanging = std::exchange(is_exchanging_, node_.has_unfinished_exchange());
+  return driverless_poll_counts_.empty() && (was_exchanging || is_exchanging_) &&
          exchange_poll_count_++ < kMaxExchangePollCount;
 }
 

@@ -54,6 +54,7 @@ class PlannedStop {
   bool is_released_ = false;
   std::size_t running_poll_count_ = 0;
   int exchange_poll_count_ = 0;
+  bool is_exchanging_ = false;  // At the last poll.
   std::unique_ptr<Timer> timer_;
 };
 
