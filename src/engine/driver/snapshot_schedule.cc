@@ -37,9 +37,14 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   const Duration search_time = std::max<Duration>(
       now - start_time_,
       std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)));
+  Duration interval = std::max(tuning_.min_checkpoint_interval, search_time / 5);
+  // The other members' logs limit a first failure to one member's part of the interval.
+  if (state.checkpoint_step() > 0 && state.pending_checkpoint_step() == 0 && state.width() > 1 &&
+      get_sum(state.counters(), kRecoveryCounter) == 0) {
+    interval = std::max(interval, tuning_.snapshot_interval / 2);
+  }
   // This also replaces a pending checkpoint that cannot be copied.
-  if (now - checkpoint_time_ >= std::max(tuning_.min_checkpoint_interval, search_time / 5))
-    return true;
+  if (now - checkpoint_time_ >= interval) return true;
   // The replay of a conversion takes as long as that of dozens of steps.
   if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
 
