@@ -118,15 +118,15 @@ void respond_with_accepted_job(const ApiCallPointer& call, Job job, bool is_larg
 
 // Starts again with a reservation if the job exists or repeats a result, and that is large.
 void submit_job(const ApiCallPointer& call, const std::shared_ptr<const JobSubmission>& submission,
-                Duration timeout, std::size_t max_result_bytes) {
+                std::size_t max_result_bytes) {
   const auto result = std::make_shared<ServiceResult<std::vector<Job>>>();
   const auto handle_result = [=] {
     const auto* const error = std::get_if<ServiceError>(result.get());
     if (error == nullptr) {
       respond_with_accepted_job(call, std::move(std::get<std::vector<Job>>(*result).at(0)),
-                                /*is_large=*/max_result_bytes > 0, timeout);
+                                /*is_large=*/max_result_bytes > 0, submission->wait_timeout);
     } else if (error->required_result_bytes > 0) {
-      submit_job(call, submission, timeout, error->required_result_bytes);
+      submit_job(call, submission, error->required_result_bytes);
     } else {
       call->respond(convert_service_error(*error).create_response());
     }
@@ -277,8 +277,9 @@ void check_puzzles(const ApiCallPointer& call, bool has_estimate, std::size_t me
 void serve_job_submission(const ApiCallPointer& call) {
   parse_body(call, parse_submission,
              [call, timeout = parse_wait_timeout(*call->request)](JobSubmission submission) {
+               submission.wait_timeout = timeout;
                submit_job(call, std::make_shared<const JobSubmission>(std::move(submission)),
-                          timeout, /*max_result_bytes=*/0);
+                          /*max_result_bytes=*/0);
              });
 }
 

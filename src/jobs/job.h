@@ -35,6 +35,8 @@ struct JobSubmission {
   bool is_in_pack = false;  // The submission is one of a pack that takes several calls.
   // If not empty, the record has this result of serialize_compact_puzzle instead.
   std::string compact_puzzle{};
+  // The client waits this long for the job's end, so it does not need an earlier acceptance.
+  Duration wait_timeout{};
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.

@@ -36,6 +36,41 @@ TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
   }
 }
 
+TEST(SchedulerTest, AwaitedSmallJobSharesOneWriteWithItsSubmission) {
+  for (const std::size_t node_count : {1, 3}) {
+    SCOPED_TRACE(node_count);
+    TestCluster cluster(node_count);
+    const auto count_rounds = [&](const std::string& key) {
+      const std::uint64_t earlier_count = cluster.get_service(0).get_metrics().replication_rounds;
+      const JobSubmission submission{.name = "",
+                                     .canonical_puzzle = "small" + key,
+                                     .idempotency_key = key,
+                                     .options = {},
+                                     .wait_timeout = 1s};
+      EXPECT_EQ(get_value(cluster.submit_jobs(0, {submission})).at(0).state, JobState::kComplete);
+      cluster.simulator.run_for(1s);
+      return cluster.get_service(0).get_metrics().replication_rounds - earlier_count;
+    };
+    count_rounds("writes the term record");
+    EXPECT_EQ(count_rounds(""), 2) << "one write";
+    EXPECT_EQ(count_rounds("key"), 5) << "also the read and the write of the claim";
+  }
+}
+
+TEST(SchedulerTest, DelaysTheAcceptanceOfAJobOnlyWhileItsClientWaits) {
+  TestCluster cluster(3);
+  const auto time_acceptance = [&](Duration wait_timeout) {
+    JobSubmission submission{"name", "held", "", {}};
+    submission.wait_timeout = wait_timeout;
+    const Duration start_time = cluster.simulator.get_time();
+    const std::string id = get_value(cluster.submit_jobs(0, {submission})).at(0).id;
+    EXPECT_GE(cluster.count_holders(id, RecordState::kSubmitted), 2);
+    return cluster.simulator.get_time() - start_time;
+  };
+  EXPECT_LT(time_acceptance(0s), 25ms);
+  EXPECT_LT(time_acceptance(1h), 50ms);
+}
+
 TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
   TestCluster cluster(1);
   const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 20)));

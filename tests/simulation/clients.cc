@@ -96,6 +96,7 @@ std::size_t Clients::create_job() {
                            .idempotency_key = std::to_string(index),
                            .options = {.find_hardest_start = random_.draw_boolean(0.2),
                                        .force = random_.draw_boolean(0.5)}};
+  if (index % 2 == 0) submission.wait_timeout = std::chrono::seconds(1);
   if (random_.draw_boolean(0.1)) {
     const std::uint64_t count = puzzle.result.reachable_positions;
     submission.options.max_positions =

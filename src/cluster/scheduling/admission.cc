@@ -15,9 +15,9 @@
 namespace neroli {
 namespace {
 
-// On a grid, where a round involves hundreds of nodes, a new job's record waits this long for the
-// result of its search: a small job then needs one write instead of two.
-constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
+// A new job's record can wait this long for the result of its search: a small job then needs one
+// write instead of two.
+constexpr Duration kMaxSubmissionDelay = std::chrono::milliseconds(25);
 constexpr Duration kAdmissionRetryDelay = std::chrono::milliseconds(250);
 // A driver gets blocks of consecutive jobs, so that a batch of its results rewrites few pages of
 // each job store.
@@ -297,9 +297,15 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
   }
   batch.proposals.insert(batch.proposals.end(), solution_reads.begin(), solution_reads.end());
 
-  const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
+  Duration max_delay{};
+  if (job_count == 1) {
+    // On a grid, a write involves so many nodes that saving one justifies a later acceptance.
+    max_delay = is_full_mesh(context_.environment)
+                    ? std::min(batch.submissions.front().wait_timeout, kMaxSubmissionDelay)
+                    : kMaxSubmissionDelay;
+  }
   replicator_.commit_proposals(
-      std::move(batch.proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
+      std::move(batch.proposals), max_delay,
       [this, callback = batch.callback, created_ids = std::move(created_ids),
        count = std::ssize(batch.submissions)](std::optional<std::vector<Record>> records) {
         if (!records) retry_commit(created_ids);

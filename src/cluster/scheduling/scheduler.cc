@@ -69,7 +69,8 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
         jobs_.emplace(id, DrivenJob{assignment->record, rank, submission_time}).first->second;
     unestimated_jobs_.emplace(rank.submitted_at_us, id);
     request_start(job, JobPhase::kSearch);
-    if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
+    job.shares_write = submission_time || !is_full_mesh(context_.environment);
+    if (!job.shares_write) commit_submission(assignment->record);
     return;
   }
   if (found == jobs_.end()) return;
@@ -340,6 +341,8 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
   DrivenJob* const job = find_job(job_id, DriverState::kRunning);
   if (job == nullptr) return;
   stored::JobRecord fields = finish_search(*job);
+  // A minority can hold the result of an earlier submission, which must not replace this one.
+  if (!job->shares_write) fields.set_generation(fields.generation() + 1);
   // A valid outcome includes the solution, and an invalid one casts doubt on it.
   if (job->solution_timer) {
     job->solution_timer.reset();
@@ -428,8 +431,7 @@ void Scheduler::store_outcome(const Record& outcome) {
   const auto found = jobs_.find(outcome->id);
   if (found == jobs_.end()) return;
   DrivenJob& job = found->second;
-  // On a grid, the outcome of a small job shares one write with its submission.
-  if (job.is_committed || !is_full_mesh(context_.environment)) {
+  if (job.is_committed || job.shares_write) {
     commit_outcome(outcome);
   } else {
     job.pending_outcome = outcome;
@@ -437,7 +439,8 @@ void Scheduler::store_outcome(const Record& outcome) {
 }
 
 // The outcome of a submission that only a minority holds could replace the complete record of
-// another submission of the job, so it is not stored before this commit.
+// another submission of the job, so it is not stored before this commit. spec/shared_write.pml is
+// the model.
 void Scheduler::commit_submission(const Record& record) {
   replicator_.write_records({record}, {}, [this, record](const auto& committed) {
     const auto found = jobs_.find(record->id);

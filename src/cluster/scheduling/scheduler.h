@@ -29,7 +29,7 @@ class Scheduler final : public SearchHost {
             RecordValidator validator);
 
   // Starts or stops the job's search as its highest known record demands. `submission_time` is set
-  // on the node that accepts the job.
+  // on the node that accepts the job, unless the job has the time of another submission.
   void observe_record(const Record& record, std::optional<TimePoint> submission_time);
   void handle_view_update();
 
@@ -74,6 +74,7 @@ class Scheduler final : public SearchHost {
     std::unique_ptr<Shortage> shortage{};            // In kOversized.
     std::optional<NodeId> lost_driver_id{};
     std::shared_ptr<const SearchOutcome> searched_outcome{};
+    bool shares_write = false;  // The outcome can be stored before `record` is committed.
     bool is_committed = false;  // Of `record`.
     Record pending_outcome{};   // Waits for `is_committed`.
     std::optional<std::vector<Move>> solution{};
