@@ -209,7 +209,6 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
         products[active_products[std::min(prefetched_count++, active_products.size() - 1)].index];
     for (std::size_t line = 0; line < kPrefetchedLineCount; ++line)
       __builtin_prefetch(shuffles + product.shuffles + (line * kPanelWordCount));
-    successors.prefetch_matrix(product.target_matrix);
   };
   while (prefetched_count < kPrefetchDistance) prefetch_product();
   const MatrixIndex parity_bits = visit.matrix % kMatricesPerBand;

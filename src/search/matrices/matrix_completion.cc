@@ -207,8 +207,7 @@ class MatrixCompletion {
           return header != end && (*header / kHeaderUnit) - first_index < line_count;
         };
         if (!is_in_strip()) continue;
-        std::uint32_t* const panels = square.get_strip(strip);
-        std::fill_n(panels, kStripLineCount * kPanelWordCount, 0);
+        std::uint32_t* const panels = square.clear_strip(strip);
         std::uint32_t groups = 0;
         do {
           const std::uint32_t value = *header++;

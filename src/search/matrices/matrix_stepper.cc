@@ -15,7 +15,7 @@ namespace neroli {
 namespace {
 
 // Grouping more successors by matrix gives fewer records, and runs that fewer tasks read.
-constexpr std::size_t kMaxSuccessorBytes = 4 << 20;
+constexpr std::size_t kMaxSuccessorBytes = 1 << 20;
 constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPreviousRole};
 
 class MatrixStepper final : public DepthStepper {
@@ -34,8 +34,7 @@ class MatrixStepper final : public DepthStepper {
                    // No matrix is visited during a build, so the kernel's memory is unused.
                    if (byte_count > scratch_byte_limit_) scratch_ = {};
                    charge_excess_memory(byte_count);
-                 }),
-        successors_(std::size_t{plan.band_count} * kMatricesPerBand) {}
+                 }) {}
 
   StepOutput run_step(const StepInput& input) override {
     if (input.prepares_tables) prepare_tables(input);

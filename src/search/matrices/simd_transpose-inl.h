@@ -95,9 +95,11 @@ class SquareTransposer {
     sources_.fill(strips_ + (kStripCount * kStripPitch));
   }
 
-  // Returns memory for the 128 panels of a strip, which add_strip can then take as its `source`.
-  [[nodiscard]] HWY_INLINE std::uint32_t* get_strip(std::size_t strip) const {
-    return strips_ + (strip * kStripPitch);
+  // Returns 128 zero panels, which add_strip can then take as its `source`.
+  HWY_INLINE std::uint32_t* clear_strip(std::size_t strip) {
+    for (std::uint32_t offset = 0; offset < word_count_; offset += kPartLaneCount)
+      clear_groups(get_strip(strip) + offset, kAllGroups);
+    return get_strip(strip);
   }
 
   // `source` has the strip's panels, which are zero outside its `groups`.
@@ -107,7 +109,7 @@ class SquareTransposer {
     std::uint32_t* const panels = get_strip(strip);
     sources_[strip] = panels;
     for (std::uint32_t offset = 0; offset < word_count_; offset += kPartLaneCount) {
-      if (source != panels) clear_groups(panels + offset, groups ^ ((1U << kStripGroupCount) - 1));
+      if (source != panels) clear_groups(panels + offset, groups ^ kAllGroups);
       merge_part(transpose_groups<kClearsSource>(source + offset, panels + offset, groups),
                  line_bits_.data() + offset);
       for (std::size_t line = 0; line < kGroupLineCount; ++line) {
@@ -134,6 +136,12 @@ class SquareTransposer {
   }
 
  private:
+  static constexpr std::uint32_t kAllGroups = (1U << kStripGroupCount) - 1;
+
+  [[nodiscard]] HWY_INLINE std::uint32_t* get_strip(std::size_t strip) const {
+    return strips_ + (strip * kStripPitch);
+  }
+
   static HWY_INLINE void clear_groups(std::uint32_t* panels, std::uint32_t groups) {
     for (; groups != 0; groups &= groups - 1) {
       std::uint32_t* const group = panels + (std::countr_zero(groups) * kGroupWordCount);
