@@ -20,8 +20,8 @@ struct MatrixVisit {
   MatrixLayout layout;
   MatrixIndex matrix = 0;
   std::uint32_t move_parity = 0;
-  // By side: the previous depth of the matrix that its inner moves come from. Both are rows, until
-  // complete_matrix transposes those of the columns.
+  // By side: the previous depth of the matrix that its inner moves come from. Both are rows. With
+  // `owners`, complete_matrix replaces those of the columns with their transposition.
   std::array<std::vector<PanelRecord>, 2> parents;
   std::vector<PanelRecord> previous;  // The previous depth of this matrix.
   // Payloads: the depth before that, and the candidates.

@@ -26,6 +26,8 @@ class NeighborLists {
         offsets_(reinterpret_cast<const std::uint16_t*>(words + count_groups(line_count))),
         direct_counts_(words + count_groups(line_count) + count_offset_words(line_count)) {}
 
+  // Returns true if the low bits are the whole offsets in arrays of `word_count` words.
+  static bool has_short_offsets(std::size_t word_count) { return 2 * word_count < 1 << 16; }
   static std::size_t count_groups(std::size_t line_count) { return (line_count / kGroupSize) + 1; }
   static std::size_t count_offset_words(std::size_t line_count) { return (line_count / 2) + 1; }
 
@@ -34,6 +36,11 @@ class NeighborLists {
     return {reinterpret_cast<const std::uint16_t*>(words_) + group_offset +
                 static_cast<std::uint16_t>(offsets_[line] - group_offset),
             static_cast<std::uint16_t>(offsets_[line + 1] - offsets_[line])};
+  }
+  // The same, if the arrays have has_short_offsets.
+  [[nodiscard]] std::span<const std::uint16_t> get_short_list(std::size_t line) const {
+    return {reinterpret_cast<const std::uint16_t*>(words_) + offsets_[line],
+            std::size_t{offsets_[line + 1]} - offsets_[line]};
   }
   // Returns at most the number of direct moves.
   [[nodiscard]] std::size_t count_direct_moves(std::size_t line) const {

@@ -112,9 +112,11 @@ HWY_INLINE Part add_prefix_sums(Part values, Part& total) {
   }
 }
 
-// Returns the part at `offset` of a panel, with zeros from the panel's word `word_count` on.
+// Returns the part at `offset` of an array, with zeros from the array's word `word_count` on.
 HWY_INLINE Part keep_first_words(Part part, std::uint32_t offset, std::uint32_t word_count) {
-  return hn::IfThenElseZero(hn::Lt(hn::Iota(PartTag(), offset), broadcast_word(word_count)), part);
+  return hn::IfThenElseZero(
+      hn::Lt(hn::Add(hn::Iota(PartTag(), 0), broadcast_word(offset)), broadcast_word(word_count)),
+      part);
 }
 
 }  // namespace neroli::HWY_NAMESPACE

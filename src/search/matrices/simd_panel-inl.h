@@ -30,6 +30,17 @@ HWY_INLINE void visit_parts(const auto& visit) {
   for (std::uint32_t offset = 0; offset < kPanelWordCount; offset += kPartLaneCount) visit(offset);
 }
 
+template <std::size_t... kIndices>
+HWY_INLINE void visit_sequence(const auto& visit, std::index_sequence<kIndices...> /*indices*/) {
+  (visit(kIndices), ...);
+}
+
+// Calls visit(index) for the constant indices below kCount.
+template <std::size_t kCount>
+HWY_INLINE void visit_indices(const auto& visit) {
+  visit_sequence(visit, std::make_index_sequence<kCount>());
+}
+
 HWY_INLINE Part load_part(const std::uint32_t* words) { return hn::LoadU(PartTag(), words); }
 HWY_INLINE void store_part(Part part, std::uint32_t* words) { hn::StoreU(part, PartTag(), words); }
 HWY_INLINE Part broadcast_word(std::uint32_t word) { return hn::Set(PartTag(), word); }
@@ -70,8 +81,9 @@ HWY_INLINE Part permute_selected(Part part, LaneBits lane_bits) {
 #if HWY_TARGET <= HWY_AVX3
   // The zero-masking forms have a false dependency on their destination register on AMD CPUs.
   if constexpr (!kIsInverse) return {_mm512_mask_compress_epi32(part.raw, lane_bits, part.raw)};
-  return {
-      _mm512_maskz_mov_epi32(lane_bits, _mm512_mask_expand_epi32(part.raw, lane_bits, part.raw))};
+  __m512i zeros;
+  asm volatile("vpxord %x0, %x0, %x0" : "=v"(zeros));
+  return {_mm512_mask_expand_epi32(zeros, lane_bits, part.raw)};
 #else
   alignas(64) static constexpr auto kIndices = list_selection_indices<kPartLaneCount, kIsInverse>();
   const hn::RebindToSigned<PartTag> signed_tag;
@@ -93,6 +105,11 @@ HWY_INLINE Part take_part(std::uint32_t* words) {
   const Part part = load_part(words);
   store_part(broadcast_word(0), words);
   return part;
+}
+
+HWY_INLINE void clear_panel(std::uint32_t* panel) {
+  visit_parts([&](std::uint32_t offset)
+                  HWY_ATTR { store_part(broadcast_word(0), panel + offset); });
 }
 
 // Appends the nonzero words of `part`, and returns a bit for each.
@@ -132,6 +149,19 @@ class PanelDivider {
     return {panel, index - (panel * pitch_)};
   }
 
+  // Returns the lines of `indices`, which are below 2^16.
+  [[nodiscard]] HWY_INLINE Part find_lines(Part indices) const {
+    const hn::RebindToSigned<PartTag> signed_tag;
+    const hn::RebindToFloat<PartTag> float_tag;
+    const float reciprocal = 1 / static_cast<float>(pitch_);
+    // The half keeps a multiple of the pitch from being rounded down.
+    const auto quotients =
+        hn::MulAdd(hn::ConvertTo(float_tag, hn::BitCast(signed_tag, indices)),
+                   hn::Set(float_tag, reciprocal), hn::Set(float_tag, reciprocal / 2));
+    return hn::Sub(indices, hn::Mul(hn::BitCast(PartTag(), hn::ConvertTo(signed_tag, quotients)),
+                                    broadcast_word(pitch_)));
+  }
+
  private:
   static constexpr int kShift = 40;
   std::uint32_t pitch_;
@@ -143,6 +173,23 @@ HWY_INLINE Part read_part(std::uint32_t header, std::uint32_t offset, const std:
   const std::uint32_t lane_bits = header >> offset & ((1U << kPartLaneCount) - 1);
   return permute_selected<true>(load_part(std::exchange(words, words + hwy::PopCount(lane_bits))),
                                 lane_bits);
+}
+
+// A load is cheaper than extracting the half from a register.
+HWY_INLINE std::uint16_t load_half_word(const std::uint32_t* word, std::size_t half) {
+  return load_unaligned<std::uint16_t>(reinterpret_cast<const std::uint16_t*>(word) + half);
+}
+
+HWY_INLINE std::size_t load_panel_index(const std::uint32_t& header) {
+  return load_half_word(&header, 1);
+}
+
+// Calls consume(word_offset, part) for each part of a record's panel, and advances `words` past it.
+HWY_INLINE void read_panel(const std::uint32_t& header, const std::uint32_t*& words,
+                           const auto& consume) {
+  const LaneBits word_bits = load_half_word(&header, 0);
+  visit_parts([&](std::uint32_t offset)
+                  HWY_ATTR { consume(offset, read_part(word_bits, offset, words)); });
 }
 
 HWY_INLINE std::uint8_t* get_bytes(WordArray& array) {

@@ -8,216 +8,197 @@
 
 #include <hwy/highway.h>
 
-#include <array>
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
 
-#include "search/matrices/prefetch_queue.h"
-#include "search/matrices/simd_bytes-inl.h"
+#include "search/matrices/simd_matrix-inl.h"
+#include "search/matrices/simd_square-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// A square is one panel of each of 512 consecutive lines. It has 4 strips of 16 groups of 8 lines.
-// A strip becomes one block of 128 bits in each line of the other side.
-inline constexpr std::uint32_t kGroupLineCount = 8;
-inline constexpr std::uint32_t kStripLineCount = 128;
-inline constexpr std::uint32_t kStripGroupCount = kStripLineCount / kGroupLineCount;
-inline constexpr std::uint32_t kStripCount = kPanelBitCount / kStripLineCount;
-inline constexpr std::uint32_t kBlockWordCount = kStripLineCount / 32;
-inline constexpr std::size_t kGroupWordCount = std::size_t{kGroupLineCount} * kPanelWordCount;
-// One more panel spreads the blocks of a line over the cache's sets.
-inline constexpr std::size_t kStripPitch = std::size_t{kStripLineCount + 1} * kPanelWordCount;
-
-// Without vectors, a matrix is transposed bit by bit.
-inline constexpr bool kCanTransposeSquares = kPartLaneCount >= kBlockWordCount;
-
-template <std::size_t... kIndices>
-HWY_INLINE void visit_sequence(const auto& visit, std::index_sequence<kIndices...> /*indices*/) {
-  (visit(kIndices), ...);
+// Returns true if squares are faster than single bits for that many nonzero words and strips.
+HWY_INLINE bool is_dense(std::size_t word_count, std::size_t strip_count) {
+  constexpr std::size_t kMinWordsPerStrip = 32;
+  return kCanTransposeSquares && word_count >= kMinWordsPerStrip * strip_count;
 }
 
-// Calls visit(index) for the constant indices below kCount.
-template <std::size_t kCount>
-HWY_INLINE void visit_indices(const auto& visit) {
-  visit_sequence(visit, std::make_index_sequence<kCount>());
+inline bool is_dense_record(const PanelRecord& record) {
+  const RecordWords headers = record.headers;
+  std::uint32_t strip_count = 1;
+  const std::size_t max_count =
+      ((headers.back() - headers.front()) / kHeaderUnit / kStripLineCount) + 1;
+  if (is_dense(record.words.size(), max_count)) return true;
+  for (std::size_t index = 1; index < headers.size(); ++index)
+    strip_count += static_cast<std::uint32_t>((headers[index] ^ headers[index - 1]) >=
+                                              kStripLineCount * kHeaderUnit);
+  return is_dense(record.words.size(), strip_count);
 }
 
-// Exchanges the odd units of kUnitSize bits of each part with the even units of the part kUnitSize
-// after it.
-template <std::size_t kUnitSize>
-HWY_INLINE void exchange_bits(std::array<Part, kGroupLineCount>& parts) {
-  const Part even_units = broadcast_word(0xFFFFFFFF / ((1U << kUnitSize) + 1));
-  visit_indices<kGroupLineCount>([&](std::size_t index) HWY_ATTR {
-    if ((index & kUnitSize) != 0) return;
-    const Part upper = parts[index];
-    Part& lower = parts[index | kUnitSize];
-#if HWY_TARGET <= HWY_AVX3
-    parts[index] = hn::IfVecThenElse(even_units, upper, hn::ShiftLeft<kUnitSize>(lower));
-    lower = hn::IfVecThenElse(even_units, hn::ShiftRight<kUnitSize>(upper), lower);
-#else
-    const Part difference = hn::And(hn::Xor(hn::ShiftRight<kUnitSize>(upper), lower), even_units);
-    parts[index] = hn::Xor(upper, hn::ShiftLeft<kUnitSize>(difference));
-    lower = hn::Xor(lower, difference);
-#endif
+// Returns the nonzero lines of a transposed square as headers, if its side has `line_count` lines
+// from the square's first one on.
+HWY_INLINE RecordWords list_square_lines(const SquareTransposer& square, std::uint32_t line_count,
+                                         MatrixScratch& scratch) {
+  return list_panels(square.get_line_bits(), 0, std::min(line_count, kPanelBitCount),
+                     scratch.lists[0]);
+}
+
+// Moves the panels of the strip from `first_index` to `end_index` from the front of `record` to
+// `square`.
+HWY_NOINLINE inline void take_strip(PanelRecord& record, std::uint32_t first_index,
+                                    std::uint32_t end_index, std::size_t strip,
+                                    SquareTransposer& square, PrefetchQueue& prefetches) {
+  const std::uint32_t* header = record.headers.data();
+  const std::uint32_t* const end = header + record.headers.size();
+  const std::uint32_t* words = record.words.data();
+  std::size_t line = load_panel_index(*header) - first_index;
+  if (line >= end_index - first_index) return;
+  std::uint32_t* const panels = square.clear_strip(strip);
+  std::uint32_t groups = 0;
+  do {
+    groups |= 1U << (line / kGroupLineCount);
+    read_panel(*header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
+      store_part(part, panels + (line * kPanelWordCount) + offset);
+    });
+    line = load_panel_index(*++header) - first_index;
+  } while (header != end && line < end_index - first_index);
+  record = {{header, end}, record.words.subspan(words - record.words.data())};
+  square.add_strip<false>(strip, panels, groups, prefetches);
+}
+
+// Transposes the ascending `rows`, and leaves `matrix` as it is. For each square, it calls
+// consume(lines, index of its first column's panel, line reader). Throws CorruptDataError.
+HWY_INLINE void transpose_record(PanelRecord rows, const DenseMatrix& matrix, const auto& consume) {
+  const auto [pitch, column_count] = matrix.layout.pitches;
+  const PanelDivider divider(pitch);
+  for (std::uint32_t end_index = 0; !rows.headers.empty();) {
+    const std::uint32_t index = rows.headers[0] / kHeaderUnit;
+    if (index < end_index) throw CorruptDataError("the rows of a depth are not ascending");
+    const auto [panel, row] = divider.split_index(index);
+    const std::uint32_t first_index = index - (row % kPanelBitCount);
+    end_index = std::min(first_index + kPanelBitCount, (panel + 1) * pitch);
+    const std::uint32_t first_column = panel * kPanelBitCount;
+    SquareTransposer square(matrix.scratch.strips, column_count - first_column);
+    for (std::uint32_t first = first_index; first < end_index && !rows.headers.empty();
+         first += kStripLineCount) {
+      take_strip(rows, first, std::min(first + kStripLineCount, end_index),
+                 (first - first_index) / kStripLineCount, square, matrix.scratch.prefetches);
+    }
+    consume(list_square_lines(square, column_count - first_column, matrix.scratch),
+            matrix.layout.get_panel_index(kSuffixSide, row / kPanelBitCount) + first_column,
+            square.create_line_reader());
+  }
+}
+
+// Transposes one panel of the lines of kSide that are in panel `other_panel` of the other side.
+template <Side kSide, bool kClearsSource>
+HWY_NOINLINE void transpose_square(const DenseMatrix& matrix, std::uint32_t panel,
+                                   std::uint32_t other_panel) {
+  constexpr Side kOtherSide = get_other_side(kSide);
+  const MatrixLayout layout = matrix.layout;
+  const std::uint32_t first_line = other_panel * kPanelBitCount;
+  const std::size_t first_index = layout.get_panel_index(kSide, panel) + first_line;
+  const std::uint32_t group_count =
+      std::min(layout.pitches[kSide] - first_line, kPanelBitCount) / kGroupLineCount;
+  const std::uint64_t groups = find_nonzero_bytes(matrix.bits + (first_index / 8)) &
+                               (~std::uint64_t{0} >> (64 - group_count));
+  if (groups == 0) return;
+  const std::uint32_t target_count = layout.pitches[kOtherSide] - (panel * kPanelBitCount);
+  SquareTransposer square(matrix.scratch.strips, target_count);
+  for (std::size_t strip = 0; strip < kStripCount; ++strip) {
+    if (const std::uint16_t strip_groups = groups >> (strip * kStripGroupCount)) {
+      square.add_strip<kClearsSource>(strip,
+                                      matrix.get_panel(first_index + (strip * kStripLineCount)),
+                                      strip_groups, matrix.scratch.prefetches);
+    }
+  }
+  const std::size_t target_index =
+      layout.get_panel_index(kOtherSide, other_panel) + (panel * kPanelBitCount);
+  std::uint32_t* const targets = matrix.get_panel(target_index);
+  const auto read_line = square.create_line_reader();
+  for (const std::uint32_t& header : list_square_lines(square, target_count, matrix.scratch)) {
+    const std::size_t line = load_panel_index(header);
+    visit_parts([&](std::uint32_t offset) HWY_ATTR {
+      (kClearsSource ? merge_part : store_part)(read_line(line, offset),
+                                                targets + (line * kPanelWordCount) + offset);
+    });
+  }
+  visit_parts([&](std::uint32_t offset) HWY_ATTR {
+    merge_part(load_part(reinterpret_cast<const std::uint32_t*>(square.get_line_bits()) + offset),
+               reinterpret_cast<std::uint32_t*>(matrix.bits + (target_index / 8)) + offset);
   });
 }
 
-// In each block, interleaves the Units of parts 2 * i and 2 * i + 1 into parts i and i + 8.
-template <typename Unit>
-HWY_INLINE void interleave_units([[maybe_unused]] std::array<Part, kStripGroupCount>& parts) {
-#if HWY_TARGET != HWY_SCALAR
-  const hn::Repartition<Unit, PartTag> tag;
-  const std::array<Part, kStripGroupCount> sources = parts;
-  visit_indices<kStripGroupCount / 2>([&](std::size_t index) HWY_ATTR {
-    const auto even = hn::BitCast(tag, sources[2 * index]);
-    const auto odd = hn::BitCast(tag, sources[(2 * index) + 1]);
-    parts[index] = hn::BitCast(PartTag(), hn::InterleaveLower(tag, even, odd));
-    parts[index + (kStripGroupCount / 2)] =
-        hn::BitCast(PartTag(), hn::InterleaveUpper(tag, even, odd));
-  });
-#endif
+// The same as transpose_side, for few positions.
+template <Side kSide, bool kClearsSource>
+HWY_NOINLINE void transpose_bits(const DenseMatrix& matrix) {
+  constexpr Side kOtherSide = get_other_side(kSide);
+  MatrixScratch& scratch = matrix.scratch;
+  const RecordWords headers = matrix.list_side(kSide, scratch.lists[0]);
+  // The nonzero words, and for each the address on the other side of its bit 0.
+  std::uint32_t* const words = scratch.lists[1].reserve_words(headers.size() * kPanelWordCount);
+  std::uint32_t* const addresses = scratch.lists[2].reserve_words(headers.size() * kPanelWordCount);
+  std::uint32_t* const panels = matrix.panels;
+  const PanelDivider divider(matrix.layout.pitches[kSide]);
+  const std::uint32_t first_index = matrix.layout.get_panel_index(kSide, 0);
+  const std::uint32_t first_target = matrix.layout.get_panel_index(kOtherSide, 0);
+  const std::uint32_t target_pitch = matrix.layout.pitches[kOtherSide];
+  const Part word_addresses = hn::ShiftLeft<14>(hn::Iota(PartTag(), 0));
+  static_assert(32 * kPanelBitCount == 1 << 14);
+  std::size_t count = 0;
+  for (const std::uint32_t header : headers) {
+    const std::size_t index = header / kHeaderUnit;
+    const auto [panel, line] = divider.split_index(index - first_index);
+    const std::uint32_t address =
+        ((first_target + (line / kPanelBitCount * target_pitch) + (panel * kPanelBitCount)) *
+         kPanelBitCount) +
+        (line % kPanelBitCount);
+    visit_parts([&](std::uint32_t offset) HWY_ATTR {
+      std::uint32_t* const source = panels + (index * kPanelWordCount) + offset;
+      const Part part = kClearsSource ? take_part(source) : load_part(source);
+      const std::uint32_t lane_bits = find_nonzero_lanes(part);
+      store_part(permute_selected<false>(part, lane_bits), words + count);
+      store_part(permute_selected<false>(
+                     hn::Add(word_addresses, broadcast_word(address + (offset << 14))), lane_bits),
+                 addresses + count);
+      count += hwy::PopCount(lane_bits);
+    });
+  }
+  std::uint8_t* const bits = matrix.bits;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t address = addresses[index];
+    std::uint32_t word = words[index];
+    do {
+      const std::size_t target =
+          address + (hwy::Num0BitsBelowLS1Bit_Nonzero32(word) * kPanelBitCount);
+      panels[target / 32] |= 1U << (address % 32);
+      bits[target / kPanelBitCount / 8] |= 1U << (target / kPanelBitCount % 8);
+      word &= word - 1;
+    } while (word != 0);
+  }
 }
 
-// Transposes one square, without any shuffle across the blocks of a vector: the processor has the
-// fewest units for those. Its passes transpose the bits of each group and the bytes of each strip.
-// The blocks of a transposed line are joined only when it is read.
-class SquareTransposer {
- public:
-  // `target_count` is the number of bits of a source panel that can be set.
-  HWY_INLINE SquareTransposer(WordArray& strips, std::uint32_t target_count)
-      : strips_(strips.reserve_words((kStripCount + 1) * kStripPitch)),
-        word_count_(kPartLaneCount == kPanelWordCount
-                        ? kPanelWordCount
-                        : (std::min(target_count, kPanelBitCount) + 31) / 32) {
-    // The last strip is never written, so it stays zero.
-    sources_.fill(strips_ + (kStripCount * kStripPitch));
+// ORs kSide, which has about `word_count` nonzero words, into the other side, and updates its bits.
+// With kClearsSource, it leaves zeros in kSide; otherwise the other side must be zero.
+template <Side kSide, bool kClearsSource>
+void transpose_side(const DenseMatrix& matrix, std::size_t word_count) {
+  const MatrixLayout layout = matrix.layout;
+  std::uint32_t strip_count = 0;
+  for (std::uint32_t index = layout.get_panel_index(kSide, 0); index < layout.get_end_index(kSide);
+       index += kStripLineCount) {
+    const auto bits = load_unaligned<std::array<std::uint64_t, 2>>(matrix.bits + (index / 8));
+    strip_count += static_cast<std::uint32_t>((bits[0] | bits[1]) != 0);
   }
-
-  // Returns 128 zero panels, which add_strip can then take as its `source`.
-  HWY_INLINE std::uint32_t* clear_strip(std::size_t strip) {
-    for (std::uint32_t offset = 0; offset < word_count_; offset += kPartLaneCount)
-      clear_groups(get_strip(strip) + offset, kAllGroups);
-    return get_strip(strip);
+  if (!is_dense(word_count, strip_count)) {
+    transpose_bits<kSide, kClearsSource>(matrix);
+    return;
   }
-
-  // `source` has the strip's panels, which are zero outside its `groups`.
-  template <bool kClearsSource>
-  HWY_NOINLINE HWY_FLATTEN void add_strip(std::size_t strip, std::uint32_t* source,
-                                          std::uint32_t groups, PrefetchQueue& prefetches) {
-    std::uint32_t* const panels = get_strip(strip);
-    sources_[strip] = panels;
-    for (std::uint32_t offset = 0; offset < word_count_; offset += kPartLaneCount) {
-      if (source != panels) clear_groups(panels + offset, groups ^ kAllGroups);
-      merge_part(transpose_groups<kClearsSource>(source + offset, panels + offset, groups),
-                 line_bits_.data() + offset);
-      for (std::size_t line = 0; line < kGroupLineCount; ++line) {
-        transpose_bytes(panels + (line * kPanelWordCount) + offset);
-        prefetches.prefetch_lines(4);
-      }
-    }
+  for (std::uint32_t panel = 0; panel < layout.count_panels(kSide); ++panel) {
+    for (std::uint32_t other = 0; other < layout.count_panels(get_other_side(kSide)); ++other)
+      transpose_square<kSide, kClearsSource>(matrix, panel, other);
   }
-
-  // Returns a bit for each nonzero line of the transposed square.
-  [[nodiscard]] HWY_INLINE const std::uint8_t* get_line_bits() const {
-    return reinterpret_cast<const std::uint8_t*>(line_bits_.data());
-  }
-
-  // Returns a function of a nonzero line and a word offset, which returns that part of the line.
-  [[nodiscard]] HWY_INLINE auto create_line_reader() const {
-    return [sources = sources_](std::size_t line, std::uint32_t offset) HWY_ATTR {
-      const std::size_t word =
-          (line % kStripLineCount * kPanelWordCount) + (line / kStripLineCount * kBlockWordCount);
-      return join_blocks(PartTag(), [&](std::size_t block) HWY_ATTR {
-        return sources[(offset / kBlockWordCount) + block] + word;
-      });
-    };
-  }
-
- private:
-  static constexpr std::uint32_t kAllGroups = (1U << kStripGroupCount) - 1;
-
-  [[nodiscard]] HWY_INLINE std::uint32_t* get_strip(std::size_t strip) const {
-    return strips_ + (strip * kStripPitch);
-  }
-
-  static HWY_INLINE void clear_groups(std::uint32_t* panels, std::uint32_t groups) {
-    for (; groups != 0; groups &= groups - 1) {
-      std::uint32_t* const group = panels + (std::countr_zero(groups) * kGroupWordCount);
-      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
-        store_part(broadcast_word(0), group + (line * kPanelWordCount));
-      });
-    }
-  }
-
-  // Transposes each 8 by 8 bits of one part of the groups. Returns the OR of that part's lines.
-  template <bool kClearsSource>
-  static HWY_INLINE Part transpose_groups(std::uint32_t* source, std::uint32_t* target,
-                                          std::uint32_t groups) {
-    Part all_bits = broadcast_word(0);
-    for (; groups != 0; groups &= groups - 1) {
-      const std::size_t first_word = std::countr_zero(groups) * kGroupWordCount;
-      std::array<Part, kGroupLineCount> parts;
-      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
-        std::uint32_t* const words = source + first_word + (line * kPanelWordCount);
-        parts[line] = kClearsSource ? take_part(words) : load_part(words);
-      });
-      all_bits =
-          hn::Or3(hn::Or3(all_bits, parts[0], parts[1]), hn::Or3(parts[2], parts[3], parts[4]),
-                  hn::Or3(parts[5], parts[6], parts[7]));
-      exchange_bits<1>(parts);
-      exchange_bits<2>(parts);
-      exchange_bits<4>(parts);
-      visit_indices<kGroupLineCount>([&](std::size_t line) HWY_ATTR {
-        store_part(parts[line], target + first_word + (line * kPanelWordCount));
-      });
-    }
-    return all_bits;
-  }
-
-  // Transposes each 16 by 16 bytes of the parts at `words` in all groups of a strip.
-  static HWY_INLINE void transpose_bytes(std::uint32_t* words) {
-    // The interleaving reverses the bits of a part's index.
-    constexpr std::array<std::size_t, kStripGroupCount> kGroups{0, 8, 4, 12, 2, 10, 6, 14,
-                                                                1, 9, 5, 13, 3, 11, 7, 15};
-    std::array<Part, kStripGroupCount> parts;
-    visit_indices<kStripGroupCount>([&](std::size_t group) HWY_ATTR {
-      parts[group] = load_part(words + (group * kGroupWordCount));
-    });
-    interleave_units<std::uint8_t>(parts);
-    interleave_units<std::uint16_t>(parts);
-    interleave_units<std::uint32_t>(parts);
-    interleave_units<std::uint64_t>(parts);
-    visit_indices<kStripGroupCount>([&](std::size_t index) HWY_ATTR {
-      store_part(parts[index], words + (kGroups[index] * kGroupWordCount));
-    });
-  }
-
-  // Returns the vector of the blocks at get_block(first), get_block(first + 1), and so on.
-  template <typename Tag>
-  static HWY_INLINE hn::Vec<Tag> join_blocks(Tag tag, const auto& get_block) {
-#if HWY_TARGET <= HWY_AVX3
-    auto part = hn::LoadDup128(tag, get_block(0));
-    for (std::size_t block = 1; block < kStripCount; ++block) {
-      part.raw =
-          _mm512_mask_broadcast_i32x4(part.raw, 0xF << (kBlockWordCount * block),
-                                      hn::Load(hn::Full128<std::uint32_t>(), get_block(block)).raw);
-    }
-    return part;
-#elif HWY_TARGET == HWY_AVX2
-    const hn::Half<Tag> block_tag;
-    return hn::Combine(tag, hn::Load(block_tag, get_block(1)), hn::Load(block_tag, get_block(0)));
-#else
-    return hn::Load(tag, get_block(0));
-#endif
-  }
-
-  std::uint32_t* strips_;
-  std::uint32_t word_count_;
-  std::array<const std::uint32_t*, kStripCount> sources_{};
-  alignas(64) std::array<std::uint32_t, kPanelWordCount> line_bits_{};
-};
+}
 
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -1,0 +1,154 @@
+// Included once per Highway target, after hwy/highway.h.
+#if defined(NEROLI_SEARCH_SIMD_MATRIX_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_SIMD_MATRIX_INL_H
+#undef NEROLI_SEARCH_SIMD_MATRIX_INL_H
+#else
+#define NEROLI_SEARCH_SIMD_MATRIX_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/errors.h"
+#include "search/matrices/matrix_kernel.h"
+#include "search/matrices/simd_bytes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+HWY_INLINE void check_line(std::size_t line, std::size_t line_count) {
+  if (line >= line_count) [[unlikely]]
+    throw CorruptDataError("a position is outside its matrix");
+}
+
+// Returns the indices from `first_index` to `end_index` that have a bit in `panel_bits`, as headers
+// without words in `array`.
+HWY_NOINLINE inline std::span<std::uint32_t> list_panels(const std::uint8_t* panel_bits,
+                                                         std::uint32_t first_index,
+                                                         std::uint32_t end_index,
+                                                         WordArray& array) {
+  std::uint32_t* const headers = array.reserve_words(end_index - first_index + 64);
+  std::uint32_t* end = headers;
+  for (std::uint32_t first = first_index; first < end_index; first += 64) {
+    std::uint64_t bits = load_unaligned<std::uint64_t>(panel_bits + (first / 8)) &
+                         (~std::uint64_t{0} >> (64 - std::min(end_index - first, 64U)));
+    if (bits == 0) continue;
+    Part part =
+        hn::ShiftLeft<kPanelWordCount>(hn::Add(hn::Iota(PartTag(), 0), broadcast_word(first)));
+    for (std::uint32_t offset = 0; offset < 64; offset += kPartLaneCount, bits >>= kPartLaneCount) {
+      const std::uint32_t lane_bits = bits & ((1U << kPartLaneCount) - 1);
+      store_part(permute_selected<false>(part, lane_bits), end);
+      end += hwy::PopCount(lane_bits);
+      part = hn::Add(part, broadcast_word(kPartLaneCount * kHeaderUnit));
+    }
+  }
+  return {headers, end};
+}
+
+// Both sides of the visited matrix, in a MatrixScratch. Most loops are over flat lists, without a
+// data-dependent branch, so that cache misses overlap.
+struct DenseMatrix {
+  DenseMatrix(MatrixLayout layout, MatrixScratch& scratch)
+      : layout(layout),
+        scratch(scratch),
+        area(layout.get_end_index(kSuffixSide)),
+        // A corrupt record can have bits beyond the end of a line, which are transposed too.
+        panels(scratch.panels.reserve_words(std::size_t{area + kPanelBitCount} * kPanelWordCount)),
+        flags(reinterpret_cast<std::uint8_t*>(scratch.panel_flags.reserve_words(area / 4))),
+        bits(reinterpret_cast<std::uint8_t*>(
+            scratch.panel_bits.reserve_words((area + kPanelBitCount) / 32))) {}
+
+  HWY_NOINLINE void add_panels(const PanelRecord& record) const {
+    const std::uint32_t* words = record.words.data();
+    for (const DenseMatrix matrix = *this;
+         const std::uint32_t& header : RecordWords(record.headers)) {
+      const std::size_t index = load_panel_index(header);
+      read_panel(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
+        merge_part(part, matrix.get_panel(index) + offset);
+      });
+      matrix.flags[index] = 1;
+    }
+  }
+
+  HWY_NOINLINE void remove_panels(const PanelRecord& record) const {
+    const std::uint32_t* words = record.words.data();
+    for (const DenseMatrix matrix = *this;
+         const std::uint32_t& header : RecordWords(record.headers)) {
+      std::uint32_t* const panel = matrix.get_panel(load_panel_index(header));
+      read_panel(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
+        store_part(hn::AndNot(part, load_part(panel + offset)), panel + offset);
+      });
+    }
+  }
+
+  // Sets the bits to the flags, and clears those.
+  HWY_NOINLINE void take_flags() const {
+    const DenseMatrix matrix = *this;
+    for (std::size_t index = 0; index < matrix.area; index += kPanelByteCount) {
+      const ByteBits flag_bits = find_nonzero_bytes(matrix.flags + index);
+      std::memcpy(matrix.bits + (index / 8), &flag_bits, sizeof(flag_bits));
+      clear_panel(reinterpret_cast<std::uint32_t*>(matrix.flags + index));
+    }
+  }
+
+  // Returns the panels of `side` that have a bit, as headers without words in `array`.
+  [[nodiscard]] std::span<std::uint32_t> list_side(Side side, WordArray& array) const {
+    return list_panels(bits, layout.get_panel_index(side, 0), layout.get_end_index(side), array);
+  }
+
+  // Returns the panels of kSide. It flags the nonzero ones of the rows, and clears the columns.
+  template <Side kSide>
+  HWY_NOINLINE PanelRecord encode_side(RecordBuffer& buffer) const {
+    const DenseMatrix matrix = *this;
+    const std::span<std::uint32_t> headers = list_side(kSide, buffer.headers);
+    const PanelOutput first{headers.data(),
+                            buffer.words.reserve_words(headers.size() * kPanelWordCount)};
+    PanelOutput output = first;
+    for (std::uint32_t& header : headers) {
+      const std::size_t index = load_panel_index(header);
+      const std::uint32_t* const first_word = output.word;
+      LaneBits word_bits = 0;
+      visit_parts([&](std::uint32_t offset) HWY_ATTR {
+        std::uint32_t* const words = matrix.get_panel(index) + offset;
+        word_bits |= write_words(kSide == kSuffixSide ? take_part(words) : load_part(words), output)
+                     << offset;
+      });
+      std::memcpy(&header, &word_bits, sizeof(word_bits));
+      if constexpr (kSide == kPrefixSide) matrix.flags[index] = output.word - first_word;
+    }
+    for (std::uint32_t index = 0; index < headers.size(); index += kPartLaneCount) {
+      const Part part = keep_first_words(load_part(&headers[index]), index, headers.size());
+      const LaneBits lane_bits = find_nonzero_lanes(hn::ShiftLeft<kPanelWordCount>(part));
+      store_part(permute_selected<false>(part, lane_bits), output.header);
+      output.header += hwy::PopCount(lane_bits);
+    }
+    return output.get_record(first);
+  }
+
+  // Clears the panels that have a bit.
+  void clear_panels() const {
+    const DenseMatrix matrix = *this;
+    for (const std::uint32_t header : list_panels(bits, 0, area, scratch.lists[0]))
+      clear_panel(matrix.get_panel(header / kHeaderUnit));
+  }
+
+  [[nodiscard]] HWY_INLINE std::uint32_t* get_panel(std::size_t index) const {
+    return panels + (index * kPanelWordCount);
+  }
+
+  // The methods work on a copy, because the vector stores could alias these members.
+  MatrixLayout layout;
+  MatrixScratch& scratch;
+  std::uint32_t area;  // In panels.
+  std::uint32_t* panels;
+  std::uint8_t* flags;
+  std::uint8_t* bits;
+};
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
