@@ -39,7 +39,7 @@ inline const ProductSet& get_product_set(const MatrixVisit& visit, Side side) {
 // The memory of the kernel, which holds the matrix of the current visit.
 struct MatrixScratch {
   // These two are zero between visits.
-  WordArray panels;
+  WordArray panels{/*has_random_access=*/true};
   WordArray panel_flags;  // A byte per panel.
   WordArray panel_bits;   // A bit per panel, which is set if the panel can be nonzero.
   WordArray strips;       // Of a SquareTransposer.
