@@ -50,8 +50,7 @@ bool can_cache_tables(const MatrixPlan& plan, std::uint64_t memory_bytes) {
 
 // Estimates the logarithm of the number of outlines that the pieces before a central cut can have
 // behind it. Each outline divides the blocks. It is an integer, so that every processor agrees.
-std::uint64_t score_outlines(const Puzzle& puzzle, Orientation orientation) {
-  const ItemBoard board(puzzle, orientation);
+std::uint64_t score_outlines(const Puzzle& puzzle, const ItemBoard& board) {
   std::vector<double> placement_counts(puzzle.classes.size() + 1);
   for (const Item& item : board.get_items()) ++placement_counts[item.class_index];
   const int cell_count = count_cells(board.get_all_cells());
@@ -73,19 +72,37 @@ std::uint64_t score_outlines(const Puzzle& puzzle, Orientation orientation) {
   return std::lround(100 * score);
 }
 
+// Returns the steps of pieces across a central cut. Their moves are products, which cost the most.
+std::size_t count_crossing_steps(const ItemBoard& board) {
+  const int cut = count_cells(board.get_all_cells()) / 2;
+  std::size_t count = 0;
+  for (const Item& item : board.get_items()) {
+    if (find_first_cell(item.cells) >= cut) break;
+    count += std::ranges::count_if(item.steps, [&](ItemIndex target) {
+      return target != kNoItem && find_first_cell(board.get_item(target).cells) >= cut;
+    });
+  }
+  return count;
+}
+
 std::vector<Orientation> rank_orientations(const Puzzle& puzzle) {
-  std::vector<std::pair<std::uint64_t, Orientation>> scores;
+  // Numbered tiles have no outlines, so the crossings decide.
+  using Score = std::pair<std::uint64_t, std::size_t>;
+  std::vector<std::pair<Score, Orientation>> scores;
   for (Orientation orientation = 0; orientation < kOrientationCount; ++orientation) {
-    const std::uint64_t score = score_outlines(puzzle, orientation);
+    const ItemBoard board(puzzle, orientation);
+    const std::uint64_t outline_score = score_outlines(puzzle, board);
     // A mirror image along the cut with the same score has the same blocks.
     const Orientation mirror_image = orientation ^ (orientation < 4 ? 1 : 2);
-    if (std::ranges::count(scores, std::pair(score, mirror_image)) == 0)
-      scores.emplace_back(score, orientation);
+    if (std::ranges::none_of(scores, [&](const auto& entry) {
+          return entry.first.first == outline_score && entry.second == mirror_image;
+        }))
+      scores.emplace_back(Score(outline_score, count_crossing_steps(board)), orientation);
   }
   std::ranges::sort(scores);
   std::vector<Orientation> orientations;
   for (const auto& [score, orientation] : scores) {
-    if (4 * score <= 5 * scores[0].first) orientations.push_back(orientation);
+    if (4 * score.first <= 5 * scores[0].first.first) orientations.push_back(orientation);
   }
   return orientations;
 }

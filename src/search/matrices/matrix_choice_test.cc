@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "puzzle/formats/native_format.h"
 #include "puzzle/formats/puzzle_file.h"
 
 namespace neroli {
@@ -27,6 +28,15 @@ TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
   EXPECT_EQ(propose_matrix_plan(puzzle, kPositionCount, get_matrix_plan_limits(1U << 30),
                                 kPositionCount / 2),
             nullptr);
+}
+
+TEST(MatrixChoiceTest, CutsNumberedTilesAcrossTheirShortSide) {
+  const auto reads_by_column = [](const std::string& rows) {
+    const Puzzle puzzle = parse_toml_puzzle("distinct = true\nstart = " + rows).puzzle;
+    return (choose_matrix_plan(puzzle, get_matrix_plan_limits(1U << 30))->parameters & 4) != 0;
+  };
+  EXPECT_TRUE(reads_by_column("['.ABC', 'DEFG']"));
+  EXPECT_FALSE(reads_by_column("['.A', 'BC', 'DE', 'FG']"));
 }
 
 TEST(MatrixChoiceTest, OnlyLargeDensePlansReplaceWeightedPositions) {
