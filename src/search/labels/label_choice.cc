@@ -48,12 +48,18 @@ std::vector<int> count_varying_bits(const Puzzle& puzzle, const LabelLayout& lay
   for (const KeyedLane& row : layout.rows) bit_counts.push_back(std::popcount(row.key_mask));
   const Lot lot = describe_lot(puzzle).value();
   if (multiply_placement_counts(lot) < kSmallPlacementProduct) return bit_counts;
-  const std::vector<std::size_t> counts = count_sampled_placements(lot, is_transposed, kSweepCount);
+  // A row with this many placements keeps all its bits.
+  std::vector<std::size_t> sufficient_counts;
+  sufficient_counts.reserve(bit_counts.size());
+  for (const int bit_count : bit_counts) {
+    const int sampled_bit_count = std::clamp(bit_count - kMinFixedBitCount, 0, kMaxSampledBitCount);
+    sufficient_counts.push_back(bit_count == 0 ? 0 : (std::size_t{1} << sampled_bit_count) + 1);
+  }
+  const std::vector<std::size_t> counts =
+      count_sampled_placements(lot, is_transposed, sufficient_counts, kSweepCount);
   for (std::size_t row = 0; row < counts.size(); ++row) {
-    const auto sampled_count = static_cast<int>(std::bit_width(counts[row] - 1));
-    if (sampled_count == 0 || (sampled_count <= kMaxSampledBitCount &&
-                               sampled_count + kMinFixedBitCount <= bit_counts[row]))
-      bit_counts[row] = sampled_count;
+    if (counts[row] < sufficient_counts[row])
+      bit_counts[row] = static_cast<int>(std::bit_width(counts[row] - 1));
   }
   return bit_counts;
 }

@@ -101,13 +101,18 @@ std::array<double, 2> estimate_record_sizes(const Lot& lot, std::size_t sample_c
 }
 
 std::vector<std::size_t> count_sampled_placements(const Lot& lot, bool is_transposed,
+                                                  const std::vector<std::size_t>& sufficient_counts,
                                                   std::size_t sweep_count) {
   LotSampler sampler(lot);
   std::vector<std::set<CellMask>> placements((is_transposed ? lot.columns : lot.rows).size());
-  for (std::size_t sweep = 0; sweep < sweep_count; ++sweep) {
+  bool is_sufficient = false;
+  for (std::size_t sweep = 0; sweep < sweep_count && !is_sufficient; ++sweep) {
     sampler.move_cars();
-    for (std::size_t row = 0; row < placements.size(); ++row)
+    is_sufficient = true;
+    for (std::size_t row = 0; row < placements.size(); ++row) {
       placements[row].insert(sampler.get_covered_cells(is_transposed ? 0 : 1, row));
+      is_sufficient &= placements[row].size() >= sufficient_counts[row];
+    }
   }
   std::vector<std::size_t> counts;
   counts.reserve(placements.size());
