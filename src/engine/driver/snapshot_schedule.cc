@@ -41,7 +41,7 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   // The other members' logs limit a first failure to one member's part of the interval.
   if (state.checkpoint_step() > 0 && state.pending_checkpoint_step() == 0 && state.width() > 1 &&
       get_sum(state.counters(), kRecoveryCounter) == 0) {
-    interval = std::max(interval, tuning_.snapshot_interval / 2);
+    interval = std::max(interval, tuning_.snapshot_interval / 4);
   }
   // This also replaces a pending checkpoint that cannot be copied.
   if (now - checkpoint_time_ >= interval) return true;

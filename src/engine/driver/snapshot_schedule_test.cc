@@ -53,8 +53,9 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
   TimePoint time_;
 };
 
-TEST_F(SnapshotScheduleTest, DistributedSearchWithoutAFailureMakesFewCheckpoints) {
-  EXPECT_THAT(list_checkpoint_seconds(/*width=*/3, /*recovery_count=*/0), ElementsAre(1, 5, 9));
+TEST_F(SnapshotScheduleTest, DistributedSearchWithoutAFailureMakesFewerCheckpoints) {
+  EXPECT_THAT(list_checkpoint_seconds(/*width=*/3, /*recovery_count=*/0),
+              ElementsAre(1, 3, 5, 7, 9));
 }
 
 TEST_F(SnapshotScheduleTest, CheckpointsAreFrequentAfterARecovery) {
