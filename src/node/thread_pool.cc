@@ -26,7 +26,8 @@ ThreadPool::ThreadPool(boost::asio::io_context& io_context, std::size_t thread_c
       thread_name_(std::move(thread_name)) {}
 
 void ThreadPool::start_first_thread() {
-  if (threads_.empty()) threads_.emplace_back([this] { run_tasks(); });
+  const std::scoped_lock lock(mutex_);
+  if (workers_.empty()) find_or_add_idle_worker();
 }
 
 void ThreadPool::submit_work(std::function<void()> work, std::function<void()> completion) {
@@ -44,25 +45,52 @@ void ThreadPool::submit_owned_work(const void* owner, std::function<void()> work
 
 void ThreadPool::submit_task(Task task) {
   ++submitted_count_;
-  const std::size_t max_thread_count =
-      thread_count_ + (task.is_short || task.owner != nullptr ? kMaxAdditionalOwnerCount + 1 : 0);
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   if (task.is_short) ++queued_short_task_count_;
   if (task.owner != nullptr) ++queued_owned_task_count_;
   tasks_.push_back(std::move(task));
-  const std::size_t unfinished_count = tasks_.size() + running_task_count_;
-  const bool can_start = find_startable_task() != tasks_.end();
   lock.unlock();
-  if (threads_.size() < std::min(unfinished_count, max_thread_count)) {
-    try {
-      threads_.emplace_back([this] { run_tasks(); });
-    } catch (const std::system_error&) {
-      // At the system's limit on threads, the existing ones run the task.
-      if (threads_.empty()) throw;
-    }
+  dispatch_tasks();
+}
+
+void ThreadPool::dispatch_tasks() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const auto task = find_startable_task();
+    Worker* const worker = task == tasks_.end() ? nullptr : find_or_add_idle_worker();
+    if (worker == nullptr) return;
+    assign_task(task, *worker);
+    lock.unlock();
+    worker->condition.notify_one();
   }
-  if (can_start) condition_.notify_one();
+}
+
+ThreadPool::Worker* ThreadPool::find_or_add_idle_worker() {
+  const auto idle = std::ranges::find_if(workers_, &Worker::is_idle);
+  if (idle != workers_.end()) return &*idle;
+  Worker& worker = workers_.emplace_back();
+  try {
+    worker.thread = std::thread([this, &worker] { run_tasks(worker); });
+  } catch (const std::system_error&) {
+    workers_.pop_back();
+    if (workers_.empty()) throw;
+    return nullptr;
+  }
+  return &worker;
+}
+
+void ThreadPool::assign_task(const std::deque<Task>::iterator& task, Worker& worker) {
+  ++running_task_count_;
+  running_owners_.push_back(task->owner);
+  if (task->owner != nullptr) --queued_owned_task_count_;
+  if (task->is_short) {
+    --queued_short_task_count_;
+    ++running_short_task_count_;
+  }
+  worker.is_idle = false;
+  worker.task = std::move(*task);
+  tasks_.erase(task);
 }
 
 std::deque<ThreadPool::Task>::iterator ThreadPool::find_startable_task() {
@@ -83,40 +111,30 @@ void ThreadPool::stop_threads() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+  for (Worker& worker : workers_) worker.condition.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
+  workers_.clear();
   tasks_.clear();
   finished_tasks_.clear();
 }
 
-void ThreadPool::run_tasks() {
+void ThreadPool::run_tasks(Worker& worker) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
   if (priority_ == ThreadPriority::kLow) lower_thread_priority();
   std::unique_lock lock(mutex_);
   while (true) {
-    condition_.wait(lock, [this] { return is_stopping_ || find_startable_task() != tasks_.end(); });
-    if (is_stopping_) return;
-    const auto next_task = find_startable_task();
-    Task task = std::move(*next_task);
-    tasks_.erase(next_task);
-    ++running_task_count_;
-    running_owners_.push_back(task.owner);
-    if (task.owner != nullptr) --queued_owned_task_count_;
-    if (task.is_short) {
-      --queued_short_task_count_;
-      ++running_short_task_count_;
-    }
-    // Below thread_count_, submit_task has already woken a thread for each task.
-    if (running_task_count_ >= thread_count_ && find_startable_task() != tasks_.end()) {
-      condition_.notify_one();
-    }
+    worker.condition.wait(lock, [&] { return is_stopping_ || worker.task; });
+    if (is_stopping_ || !worker.task) return;
+    Task task = std::move(*worker.task);
+    worker.task.reset();
     lock.unlock();
     task.work();
     lock.lock();
     --running_task_count_;
     running_owners_.erase(std::ranges::find(running_owners_, task.owner));
     if (task.is_short) --running_short_task_count_;
+    worker.is_idle = true;
+    if (const auto next = find_startable_task(); next != tasks_.end()) assign_task(next, worker);
     finished_tasks_.push_back(std::move(task));
     if (finished_tasks_.size() == 1) {
       lock.unlock();
@@ -130,6 +148,8 @@ void ThreadPool::run_completions() {
   std::unique_lock lock(mutex_);
   std::vector<Task> tasks = std::exchange(finished_tasks_, {});
   lock.unlock();
+  // The end of one task can let two start.
+  dispatch_tasks();
   for (Task& task : tasks) {
     ++completed_count_;
     task.work = nullptr;

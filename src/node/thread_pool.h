@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -22,6 +23,9 @@ enum class ThreadPriority : std::uint8_t { kNormal, kLow };
 
 // An Executor whose completions run on `io_context`. Both functions of a task are destroyed on the
 // event thread, so they may own objects that are not thread-safe.
+//
+// A task goes to the idle thread with the lowest index. Each thread has its own allocator arena,
+// which keeps its greatest size, so the same work on more threads would take more memory.
 class ThreadPool final : public Executor {
  public:
   // Threads start when they are first needed. `thread_name` has at most 15 characters.
@@ -58,22 +62,35 @@ class ThreadPool final : public Executor {
     const void* owner = nullptr;
   };
 
+  struct Worker {
+    std::condition_variable condition;
+    std::optional<Task> task;  // Assigned, but not yet started.
+    bool is_idle = true;
+    std::thread thread;
+  };
+
   void submit_task(Task task);
+  // Assigns every task that may start to a worker.
+  void dispatch_tasks();
+  // Returns nullptr at the system's limit on threads, and throws if no worker exists then.
+  // Precondition: mutex_ is held.
+  Worker* find_or_add_idle_worker();
   // Returns tasks_.end() if no task may start. Precondition: mutex_ is held.
   std::deque<Task>::iterator find_startable_task();
-  void run_tasks();
+  // Counts `task` as running, and removes it from the queue. Precondition: mutex_ is held.
+  void assign_task(const std::deque<Task>::iterator& task, Worker& worker);
+  void run_tasks(Worker& worker);
   void run_completions();
 
   boost::asio::io_context& io_context_;
   std::size_t thread_count_;
   ThreadPriority priority_;
   std::string thread_name_;
-  std::vector<std::thread> threads_;
   std::uint64_t submitted_count_ = 0;
   std::uint64_t completed_count_ = 0;
 
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable condition_;
+  std::mutex mutex_;            // Guards the members below.
+  std::deque<Worker> workers_;  // Only the event thread adds to it.
   std::deque<Task> tasks_;
   std::vector<Task> finished_tasks_;  // If not empty, a call of run_completions is posted.
   std::size_t running_task_count_ = 0;

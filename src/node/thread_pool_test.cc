@@ -4,6 +4,8 @@
 #include <pthread.h>
 
 #include <latch>
+#include <set>
+#include <thread>
 
 #include "tests/support/loopback.h"
 
@@ -39,6 +41,21 @@ TEST_F(ThreadPoolTest, RunsAsManyTasksAtOnceAsItHasThreads) {
     pool.submit_work([&] { latch.arrive_and_wait(); }, [this] { ++completion_count_; });
   }
   EXPECT_TRUE(wait_for_completions(8));
+}
+
+TEST_F(ThreadPoolTest, SequentialTasksUseOneThread) {
+  std::latch latch(4);
+  ThreadPool pool(io_context_, 4, ThreadPriority::kLow, "test");
+  for (int index = 0; index < 4; ++index)
+    pool.submit_work([&] { latch.arrive_and_wait(); }, [this] { ++completion_count_; });
+  ASSERT_TRUE(wait_for_completions(4));
+  std::set<std::thread::id> thread_ids;
+  for (int index = 0; index < 8; ++index) {
+    pool.submit_work([&] { thread_ids.insert(std::this_thread::get_id()); },
+                     [this] { ++completion_count_; });
+    ASSERT_TRUE(wait_for_completions(5 + index));
+  }
+  EXPECT_EQ(thread_ids.size(), 1);
 }
 
 TEST_F(ThreadPoolTest, ExistingThreadRunsTheWorkIfNoOtherCanStart) {
