@@ -65,7 +65,7 @@ void CopyReceiver::handle_offer(NodeId sender, const wire::CopyPart& part) {
   for (int index = 0; index < part.offer_size(); ++index) {
     wire::EntryHeader header = part.offer(index).header();
     if (!log_->needs_copy(header)) {
-      copy_sender_->set_holder(header, sender);
+      copy_sender_->set_holder(get_entry_key(header), sender);
       reply.add_stored_indices(index);
       continue;
     }
@@ -116,7 +116,7 @@ void CopyReceiver::finish_part(NodeId sender, const Transfer& transfer, const wi
                                EntriesByIndex entries) {
   wire::CopyReply reply;
   for (auto& [index, entry] : entries) {
-    copy_sender_->set_holder(entry.header, sender);
+    copy_sender_->set_holder(get_entry_key(entry.header), sender);
     log_->finish_copy(std::move(entry));
     reply.add_stored_indices(index);
   }

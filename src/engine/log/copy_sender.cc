@@ -111,9 +111,9 @@ void CopySender::add_entry(const wire::EntryHeader& header) {
   timer_ = environment_.clock->start_timer({}, [this] { start_transfers(); });
 }
 
-void CopySender::set_holder(const wire::EntryHeader& header, NodeId holder_id) {
-  holder_ids_[get_entry_key(header)] = holder_id;
-  unconfirmed_keys_.erase(get_entry_key(header));
+void CopySender::set_holder(const EntryKey& key, NodeId holder_id) {
+  holder_ids_[key] = holder_id;
+  unconfirmed_keys_.erase(key);
 }
 
 void CopySender::verify_copies() {
@@ -134,9 +134,7 @@ void CopySender::start_transfers() {
   const std::vector<NodeId> receivers = list_receivers();
   std::set<EntryKey> active_keys;
   for (const auto& [receiver, transfer] : transfers_) {
-    for (const EntryPointer& entry : transfer->entries) {
-      if (entry) active_keys.insert(get_entry_key(entry->header));
-    }
+    for (const auto& [index, offered] : transfer->unstored_entries) active_keys.insert(offered.key);
   }
   std::map<NodeId, EntryList> offers;
   for (const EntryKey& key : std::set(unconfirmed_keys_)) {
@@ -155,12 +153,11 @@ void CopySender::start_transfers() {
     if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
       offers[receiver].push_back(entry);
   }
-  for (auto& [receiver, entries] : offers) {
+  for (const auto& [receiver, entries] : offers) {
     Transfer& transfer = *(transfers_[receiver] = std::make_shared<Transfer>());
     transfer.owner = this;
     transfer.receiver = receiver;
-    transfer.entries = std::move(entries);
-    send_offer(transfer);
+    send_offer(transfer, entries);
   }
   if (receivers.empty())
     timer_ = environment_.clock->start_timer(kReconnectDelay, [this] { start_transfers(); });
@@ -183,11 +180,12 @@ std::vector<NodeId> CopySender::list_receivers() const {
   return node_ids;
 }
 
-void CopySender::send_offer(Transfer& transfer) {
+void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
   transfer.id = environment_.generate_random();
   wire::CopyPart part;
-  for (std::uint32_t index = 0; index < transfer.entries.size(); ++index) {
-    const LogEntry& entry = *transfer.entries[index];
+  for (std::uint32_t index = 0; index < entries.size(); ++index) {
+    const LogEntry& entry = *entries[index];
+    transfer.unstored_entries[index] = {get_entry_key(entry.header), entries[index]};
     wire::OfferedEntry& offered = *part.add_offer();
     *offered.mutable_header() = entry.header;
     offered.set_byte_count(count_content_bytes(entry.content));
@@ -223,14 +221,15 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   }
   transfer->unanswered_parts.pop_front();
   for (const std::uint32_t index : reply.stored_indices()) {
-    if (index >= transfer->entries.size() || !transfer->entries[index]) continue;
-    const EntryPointer entry = std::move(transfer->entries[index]);
-    if (reply.sequence() > 0 && holder_ids_.contains(get_entry_key(entry->header))) {
+    const auto stored = transfer->unstored_entries.extract(index);
+    if (!stored) continue;
+    const EntryKey& key = stored.mapped().key;
+    if (reply.sequence() > 0 && holder_ids_.contains(key)) {
       record_probe("engine.repair_checkpoint");
-    } else if (reply.sequence() > 0 && entry->header.kind() == wire::ENTRY_KIND_TRACE) {
+    } else if (reply.sequence() > 0 && std::get<1>(key) == wire::ENTRY_KIND_TRACE) {
       record_probe("engine.copy_trace_entry");
     }
-    set_holder(entry->header, sender);
+    set_holder(key, sender);
   }
   restart_timeout(*transfer);
   skip_obsolete_fragments(*transfer);
@@ -241,8 +240,10 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
 
 void CopySender::skip_obsolete_fragments(Transfer& transfer) const {
   for (auto& unsent = transfer.unsent_fragments; !unsent.empty(); unsent.pop_front()) {
-    const EntryPointer& entry = transfer.entries[unsent.front().index];
-    if (entry && log_->find_protected_entry(get_entry_key(entry->header))) return;
+    const auto offered = transfer.unstored_entries.find(unsent.front().index);
+    if (offered != transfer.unstored_entries.end() &&
+        log_->find_protected_entry(offered->second.key))
+      return;
   }
 }
 
@@ -289,7 +290,8 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
         if (!self || !current) return;
         if (!*failure) return send_message(*current, std::move(*part));
         if (is_storage_failure(**failure)) log_->record_read_error();
-        if (const EntryPointer& entry = current->entries[part->fragments().rbegin()->index()])
+        const std::uint32_t index = part->fragments().rbegin()->index();
+        if (const EntryPointer entry = current->unstored_entries[index].entry.lock())
           log_->remove_damaged_entries(*entry);
         end_transfer(current->receiver);
       });

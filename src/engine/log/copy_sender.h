@@ -27,7 +27,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   // Copies a protected entry, unless another node is known to hold it.
   void add_entry(const wire::EntryHeader& header);
   // Records that `holder_id` holds the entry too.
-  void set_holder(const wire::EntryHeader& header, NodeId holder_id);
+  void set_holder(const EntryKey& key, NodeId holder_id);
   // Asks the holder of each protected entry whether it still has its copy, and replaces lost ones.
   void verify_copies();
 
@@ -50,13 +50,17 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
     TimePoint start_time;
     MemoryReservation memory;
   };
+  struct OfferedEntry {
+    EntryKey key;
+    std::weak_ptr<const LogEntry> entry;  // Only the unsent fragments keep its runs in memory.
+  };
   // The copying of several entries to one receiver.
   struct Transfer {
     CopySender* owner = nullptr;
     NodeId receiver = 0;
     std::uint64_t id = 0;
     std::uint32_t reply_count = 0;
-    EntryList entries;  // As offered. Those that are stored become null.
+    std::map<std::uint32_t, OfferedEntry> unstored_entries;  // By index in the offer.
     std::deque<Fragment> unsent_fragments;
     std::deque<UnansweredPart> unanswered_parts;
     std::unique_ptr<Timer> timeout;
@@ -65,7 +69,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   void start_transfers();
   // Returns the neighbors that have not failed recently, the best receiver first.
   [[nodiscard]] std::vector<NodeId> list_receivers() const;
-  void send_offer(Transfer& transfer);
+  void send_offer(Transfer& transfer, const EntryList& entries);
   // Removes the leading unsent fragments of entries that are stored or no longer protected.
   void skip_obsolete_fragments(Transfer& transfer) const;
   // Ends `transfer` instead if it has no unsent fragment and no unanswered part.

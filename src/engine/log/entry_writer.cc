@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/probe.h"
@@ -23,7 +25,11 @@ void EntryWriter::add_routed_runs(Slot destination, std::string routed_runs) {
   if (std::cmp_greater_equal(batch_bytes_, batch_size_)) submit_batch([] {}, [] {});
 }
 
-void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion) {
+void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion,
+                               ProgressHandler handle_progress) {
+  // Each release copies the list of the remaining runs.
+  constexpr std::size_t kMaxReleaseCount = 32;
+  constexpr std::size_t kMinPartsPerRelease = 2;
   if (has_overflowed_) {
     record_probe("engine.log_overflow");
     completion(std::nullopt);
@@ -32,15 +38,18 @@ void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion)
   source_ = entry;
   entry_.header = entry->header;
   completion_ = std::move(completion);
-  unwritten_parts_ = divide_content(entry->content, batch_size_);
+  handle_progress_ = std::move(handle_progress);
+  std::ranges::move(divide_content(entry->content, batch_size_),
+                    std::back_inserter(unwritten_parts_));
+  parts_per_release_ = std::max(unwritten_parts_.size() / kMaxReleaseCount, kMinPartsPerRelease);
   write_next_part();
 }
 
 void EntryWriter::write_next_part() {
   auto part = std::make_shared<EntryContent>();
   if (!unwritten_parts_.empty()) {
-    *part = std::move(unwritten_parts_.back());
-    unwritten_parts_.pop_back();
+    *part = std::move(unwritten_parts_.front());
+    unwritten_parts_.pop_front();
   }
   const bool is_last = unwritten_parts_.empty();
   submit_batch(
@@ -51,10 +60,23 @@ void EntryWriter::write_next_part() {
       },
       [this, is_last] {
         has_failed_ |= !is_last && source_.expired();
-        if (!is_last && !has_failed_) return write_next_part();
+        if (!is_last && !has_failed_) {
+          if (handle_progress_ && unwritten_parts_.size() % parts_per_release_ == 0)
+            release_written_runs();
+          return write_next_part();
+        }
         std::exchange(completion_,
                       nullptr)(has_failed_ ? std::nullopt : std::optional(std::move(entry_)));
       });
+}
+
+void EntryWriter::release_written_runs() {
+  const auto replacement = std::make_shared<LogEntry>(entry_);
+  for (const EntryContent& part : unwritten_parts_) {
+    for (const RunRole role : kRunRoles)
+      std::ranges::copy(part.runs[role], std::back_inserter(replacement->content.runs[role]));
+  }
+  if (handle_progress_(source_.lock(), replacement)) source_ = replacement;
 }
 
 void EntryWriter::submit_batch(std::function<void()> write, std::function<void()> completion) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -20,6 +21,10 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   // Receives the entry with its content in the file, or std::nullopt.
   using Completion = std::function<void(std::optional<LogEntry>)>;
 
+  // Receives the entry that is being written, and its equivalent whose written runs are blocks.
+  // Returns true if the second has replaced the first.
+  using ProgressHandler = std::function<bool(const EntryPointer&, const EntryPointer&)>;
+
   // The bytes that may still wait for the disk. Several writers share it.
   using QueueBudget = std::shared_ptr<std::int64_t>;
 
@@ -30,8 +35,10 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   void add_routed_runs(Slot destination, std::string routed_runs);
 
   // Writes the added routed runs, the runs of `entry` and its header. Gives up if `entry` is
-  // destroyed before its runs are written. Call it at most once.
-  void finish_entry(const EntryPointer& entry, Completion completion);
+  // destroyed before its runs are written, unless `handle_progress` has replaced it. Call it at
+  // most once.
+  void finish_entry(const EntryPointer& entry, Completion completion,
+                    ProgressHandler handle_progress = nullptr);
 
  private:
   using RoutedRunBatch = std::multimap<Slot, std::string>;
@@ -39,6 +46,7 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   // Writes batch_ and runs `write` on the file thread, unless a write has failed.
   void submit_batch(std::function<void()> write, std::function<void()> completion);
   void write_next_part();
+  void release_written_runs();
   void write_routed_runs(RoutedRunBatch batch, std::size_t byte_count);
   void append_blocks(std::string buffer, std::vector<LogBlock> blocks);
 
@@ -49,8 +57,10 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   std::int64_t batch_bytes_ = 0;
   bool has_overflowed_ = false;
   std::weak_ptr<const LogEntry> source_;
-  std::vector<EntryContent> unwritten_parts_;
+  std::deque<EntryContent> unwritten_parts_;
+  std::size_t parts_per_release_ = 0;
   Completion completion_;
+  ProgressHandler handle_progress_;
 
   // The file thread owns these until the completion.
   LogEntry entry_;

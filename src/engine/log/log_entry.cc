@@ -93,9 +93,12 @@ std::vector<EntryContent> divide_content(const EntryContent& content, std::uint6
     part_size += size;
     return parts.back();
   };
-  for (const RunRole role : kRunRoles) {
-    for (const auto& run : content.runs[role])
-      extend_part(run->get_byte_count()).runs[role].push_back(run);
+  for (const bool outlives_step : {false, true}) {
+    for (const RunRole role : kRunRoles) {
+      if (get_next_role(role).has_value() != outlives_step) continue;
+      for (const auto& run : content.runs[role])
+        extend_part(run->get_byte_count()).runs[role].push_back(run);
+    }
   }
   for (const LogBlock& block : content.blocks) extend_part(block.size).blocks.push_back(block);
   return parts;

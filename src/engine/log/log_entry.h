@@ -14,8 +14,10 @@
 
 namespace neroli {
 
-// Runs in the run store, or blocks of a segment file.
+// Runs in the run store, blocks of a segment file, or both while the entry is being written.
 struct EntryContent {
+  [[nodiscard]] bool is_written() const { return file && runs == RunTable(); }
+
   RunTable runs = {};
   std::shared_ptr<SegmentFile> file = nullptr;
   std::vector<LogBlock> blocks = {};
@@ -55,7 +57,8 @@ EncodedBlocks encode_blocks(const EntryContent& content);
 
 std::uint64_t count_content_bytes(const EntryContent& content);
 
-// Divides `content` into nonempty parts of about `byte_count` bytes.
+// Divides `content` into nonempty parts of about `byte_count` bytes. The runs that a step frees
+// come before those that outlive it.
 std::vector<EntryContent> divide_content(const EntryContent& content, std::uint64_t byte_count);
 
 }  // namespace neroli

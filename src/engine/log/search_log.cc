@@ -45,11 +45,24 @@ void SearchLog::adopt_entry(LogEntry entry) {
 }
 
 void SearchLog::add_entry(LogEntry entry) {
-  EntryPointer& stored = entries_[get_entry_key(entry.header)];
-  index_memory_.set_byte_count(index_memory_.get_byte_count() + estimate_index_bytes(entry) -
+  store_entry(std::make_shared<const LogEntry>(std::move(entry)));
+}
+
+void SearchLog::store_entry(EntryPointer entry) {
+  EntryPointer& stored = entries_[get_entry_key(entry->header)];
+  index_memory_.set_byte_count(index_memory_.get_byte_count() + estimate_index_bytes(*entry) -
                                (stored ? estimate_index_bytes(*stored) : 0));
-  if (is_output(entry)) output_bytes_ += count_content_bytes(entry.content);
-  stored = std::make_shared<const LogEntry>(std::move(entry));
+  if (is_output(*entry)) output_bytes_ += count_content_bytes(entry->content);
+  stored = std::move(entry);
+}
+
+bool SearchLog::replace_entry(const EntryPointer& entry, const EntryPointer& replacement) {
+  const auto stored = entries_.find(get_entry_key(replacement->header));
+  if (stored == entries_.end() || stored->second != entry) return false;
+  record_probe("engine.release_written_runs");
+  store_entry(replacement);
+  release_entries({entry});
+  return true;
 }
 
 void SearchLog::keep_snapshot(LogEntry snapshot) {
@@ -64,6 +77,19 @@ void SearchLog::keep_snapshot(LogEntry snapshot) {
 }
 
 void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
+
+void SearchLog::evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step) {
+  const auto is_fallback = [&](const auto& element) {
+    const wire::EntryHeader& header = element.second->header;
+    return is_snapshot(*element.second) && !header.is_copy() && header.attempt_id() == attempt_id;
+  };
+  if (kept_snapshots_.empty() ||
+      !node_.run_store->is_worth_freeing(kept_snapshots_.back()->content.runs) ||
+      std::none_of(entries_.lower_bound({min_step, 0, 0, 0}), entries_.end(), is_fallback))
+    return;
+  record_probe("engine.evict_kept_snapshot");
+  remove_kept_snapshots();
+}
 
 void SearchLog::remove_spilled_snapshots() {
   remove_entries([](const LogEntry& entry) {
@@ -111,10 +137,12 @@ void SearchLog::save_kept_snapshot(std::function<void()> completion) {
 
 void SearchLog::write_entry(const EntryPointer& entry, const std::function<void()>& completion) {
   const EntryKey key = get_entry_key(entry->header);
+  const auto replace = std::bind_front(&SearchLog::replace_entry, shared_from_this());
   if (!is_snapshot(*entry)) {
     if (!trace_file_) trace_file_ = create_file();
     create_writer(trace_file_)
-        ->finish_entry(entry, std::bind_front(&SearchLog::finish_save, shared_from_this(), key));
+        ->finish_entry(entry, std::bind_front(&SearchLog::finish_save, shared_from_this(), key),
+                       replace);
     return;
   }
   const auto finish_snapshot =
@@ -130,17 +158,20 @@ void SearchLog::write_entry(const EntryPointer& entry, const std::function<void(
       };
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())
-      ->finish_entry(entry, [this, finish_snapshot](const std::optional<LogEntry>& written) {
-        sync_files([=] {
-          const bool is_durable = written && !written->content.file->has_sync_failed();
-          finish_snapshot(is_durable ? written : std::nullopt);
-        });
-      });
+      ->finish_entry(
+          entry,
+          [this, finish_snapshot](const std::optional<LogEntry>& written) {
+            sync_files([=] {
+              const bool is_durable = written && !written->content.file->has_sync_failed();
+              finish_snapshot(is_durable ? written : std::nullopt);
+            });
+          },
+          replace);
 }
 
 void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written) {
   if (!written) {
-    // Trace entries and checkpoints stay in memory instead.
+    // The unwritten runs of trace entries and checkpoints stay in memory instead.
     trace_file_ = nullptr;
     remove_entries([&](const LogEntry& entry) {
       return is_snapshot(entry) && !entry.header.is_checkpoint() &&
@@ -311,7 +342,7 @@ void SearchLog::remove_obsolete_entries() {
   };
   Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
   for (const auto& [key, entry] : entries_) {
-    if (is_snapshot(*entry) && entry->content.file && !entry->header.is_copy() &&
+    if (is_snapshot(*entry) && entry->content.is_written() && !entry->header.is_copy() &&
         is_in_history(entry->header, state_)) {
       durable_age = std::max(durable_age, get_age(*entry));
     }

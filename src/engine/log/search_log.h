@@ -30,6 +30,10 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Keeps `snapshot` in memory. It replaces those of earlier steps, and if it has a state, all.
   void keep_snapshot(LogEntry snapshot);
 
+  // Removes the kept snapshot if that frees much memory, and `attempt_id` has saved a snapshot of
+  // `min_step` or later, from which a recovery can start instead.
+  void evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step);
+
   // Adds a snapshot or a trace entry, and moves its runs to the disk. With `may_defer`, a small
   // entry stays in memory until the next write, so that small jobs create no file.
   void save_entry(LogEntry entry, bool may_defer = false);
@@ -94,6 +98,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void apply_checkpoints();
   void remove_obsolete_entries();
   void add_entry(LogEntry entry);
+  void store_entry(EntryPointer entry);
+  // Returns false if the log does not have `entry`.
+  bool replace_entry(const EntryPointer& entry, const EntryPointer& replacement);
   std::shared_ptr<SegmentFile> create_file();
   std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
   void write_entry(const EntryPointer& entry, const std::function<void()>& completion = [] {});

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/resources/test_helpers.h"
 #include "testing/simulation/disk.h"
 #include "testing/simulation/simulator.h"
 
@@ -36,6 +37,34 @@ TEST(SearchLogTest, ListsOnlyTheTraceEntriesOfOneHistory) {
   const EntryList entries = log->list_trace_entries(/*history_id=*/2, /*step=*/8);
   ASSERT_EQ(entries.size(), 1);
   EXPECT_EQ(entries[0]->header.history_id(), 2);
+}
+
+TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
+  constexpr std::size_t kRunCount = 64;
+  TestRunStore store;
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  NodeResources node;
+  node.memory.log_queue_bytes = 8;  // Each run becomes a part.
+  const auto log = std::make_shared<SearchLog>(
+      simulator.get_environment(0), node, std::string(64, 'a'), std::make_shared<JobCounters>());
+  LogEntry snapshot;
+  snapshot.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
+  for (KeyWord key = 0; key < kRunCount; ++key)
+    snapshot.content.runs[key % 2 == 0 ? kCandidateRole : kPreviousRole].push_back(
+        store.add_keys({key}));
+  const std::weak_ptr<StoredRun> last_candidate = snapshot.content.runs[kCandidateRole].back();
+  const std::weak_ptr<StoredRun> first_previous = snapshot.content.runs[kPreviousRole].front();
+  log->save_entry(std::move(snapshot));
+
+  ASSERT_TRUE(
+      simulator.run_until([&] { return last_candidate.expired(); }, std::chrono::seconds(10)));
+  EXPECT_FALSE(first_previous.expired());
+  std::size_t run_count = 0;
+  const EntryPointer entry = log->list_entries().at(0);
+  EXPECT_FALSE(entry->content.is_written());
+  visit_content(entry->content, nullptr,
+                [&](RunRole /*role*/, const neroli::Run& /*run*/) { ++run_count; });
+  EXPECT_EQ(run_count, kRunCount);
 }
 
 }  // namespace

@@ -125,6 +125,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     RoundPlan plan;
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
+    bool has_lacked_memory = false;
     std::size_t started_task_count = 0;
     std::size_t finished_task_count = 0;
     RoundPlan lookahead_plan;
@@ -161,6 +162,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Returns true if the node's AdmissionQueue lets this member start a task now.
   bool acquire_tables();
   void release_claim();
+  void free_input_if_memory_is_short();
   void start_tasks();
   void start_lookahead_tasks();
   // Runs `completion` with the failure of `work`, also after the attempt has ended.

@@ -34,6 +34,7 @@ void AttemptMember::hand_over_trace_entries() {
 void AttemptMember::advance_round() {
   if (must_release_tables_) unpin_representations();
   read_frames();
+  free_input_if_memory_is_short();
   start_tasks();
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
     send_report();
@@ -85,6 +86,22 @@ void AttemptMember::release_claim() {
     counters_.thread_wait_time->record_withdrawal(environment_.clock->get_time());
   must_release_tables_ = false;
   claim_.release_claim();
+}
+
+// The kept snapshot holds the runs that finished tasks have read. Without it, a failure of any
+// member repeats this member's work since its last saved snapshot.
+void AttemptMember::free_input_if_memory_is_short() {
+  if (!table_ || !node_.run_store->is_nearly_full() ||
+      std::exchange(round_->has_lacked_memory, true))
+    return;
+  const wire::SearchState& state = table_->get_state();
+  if (state.action() != wire::ROUND_ACTION_STEP || state.suspension() != wire::SUSPENSION_NONE ||
+      is_step_cached(state, state.step()))
+    return;
+  // While failures recur, each attempt must end later than it began.
+  const bool do_failures_recur = get_sum(state.counters(), kRecoveryCounter) > 1;
+  log_.evict_kept_snapshot(invite_.attempt_id(),
+                           state.resumed_step() + (do_failures_recur ? 1 : 0));
 }
 
 void AttemptMember::start_tasks() {
@@ -187,7 +204,7 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
   if (!is_corruption(failure)) return;
   const EntryPointer entry = transfer != nullptr ? transfer->transfers.back().entry : nullptr;
   if (entry) log_.remove_damaged_entries(*entry);
-  if (!entry || !entry->content.file) log_.remove_kept_snapshots();
+  if (!entry || !entry->content.is_written()) log_.remove_kept_snapshots();
   if (!entry && is_read_error(failure)) log_.remove_spilled_snapshots();
 }
 

@@ -75,7 +75,7 @@ class SearchNodeTest : public testing::Test {
     entry.content.runs[kRunRoles[0]].assign(part_count * (kPartSize / run->get_byte_count()), run);
     const MemberJob& job = get_job(job_index);
     job.log->update_checkpoints(state);
-    job.copy_sender->set_holder(entry.header, receiver);
+    job.copy_sender->set_holder(get_entry_key(entry.header), receiver);
     job.log->finish_copy(std::move(entry));
     job.copy_sender->verify_copies();
   }

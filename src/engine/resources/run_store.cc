@@ -219,6 +219,26 @@ bool RunStore::is_mostly_free() const {
                                         accountant_.get_available_bytes(MemoryClass::kEvictable));
 }
 
+std::uint64_t RunStore::get_capacity_bytes() const {
+  return std::min(limits_.spill_bytes, accountant_.get_capacity_bytes());
+}
+
+bool RunStore::is_nearly_full() const {
+  const std::uint64_t margin_bytes = get_capacity_bytes() / 8;
+  return ledger_->used_bytes + margin_bytes > limits_.spill_bytes ||
+         accountant_.get_available_bytes(MemoryClass::kEvictable) < margin_bytes;
+}
+
+bool RunStore::is_worth_freeing(const RunTable& runs) const {
+  std::uint64_t resident_bytes = 0;
+  std::uint64_t spilled_bytes = 0;
+  for (const RunList& list : runs) {
+    for (const auto& run : list)
+      (run->is_spilled() ? spilled_bytes : resident_bytes) += run->get_byte_count();
+  }
+  return resident_bytes >= std::max(spilled_bytes, get_capacity_bytes() / 8);
+}
+
 std::uint64_t RunStore::get_verified_read_count() const { return ledger_->verified_read_count; }
 
 // Other attempts have filled the memory, so a failed spill must end one of those. Limits::max_bytes

@@ -88,6 +88,10 @@ class RunStore {
   [[nodiscard]] bool is_over_limit() const;
   // Returns true if no run is spilled, and the runs could grow to twice their size.
   [[nodiscard]] bool is_mostly_free() const;
+  // Returns true if the output of the running tasks could make runs spill.
+  [[nodiscard]] bool is_nearly_full() const;
+  // Returns true if `runs` are mostly in memory, and take a large part of the memory for runs.
+  [[nodiscard]] bool is_worth_freeing(const RunTable& runs) const;
   // Counts the slices that were read from spill files with correct checksums.
   [[nodiscard]] std::uint64_t get_verified_read_count() const;
 
@@ -97,6 +101,7 @@ class RunStore {
   std::uint64_t spill_if_over_limit(StoredRun& run);
 
  private:
+  [[nodiscard]] std::uint64_t get_capacity_bytes() const;
   [[nodiscard]] bool is_exempt_from_spill(const StoredRun& run) const;
   // Returns 0 if another thread spills or has spilled `run`.
   std::uint64_t spill_run(StoredRun& run);

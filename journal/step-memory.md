@@ -1,0 +1,63 @@
+# Where a node's memory goes
+
+**Problem.** A large matrix search took 15.8 bytes per position of its widest depth, of which 9.9 were explained. I
+logged the runs by role, the run store's peak, `mallinfo2` and the resident size at every round. All figures are with packed rows, and before
+the tables were halved.
+
+| MiB at the widest depth | `large-9-4-piece`, 4 threads | 32 threads | `sliding-step-40g`, 32 threads | `large-9-4-piece`, one of 4 nodes |
+| --- | --: | --: | --: | --: |
+| Two depths of rows | 1,006 | 1,006 | 1,910 | 281 |
+| Candidates | 786 | 859 | 1,312 | 203 |
+| The running tasks' input and output | 130 | 280 | 480 | about 70 |
+| The kept snapshot | | | | 355 |
+| Plan and tables | 560 | 580 | 1,520 | 195 |
+| Scratch memory | 120 | 820 | 880 | 50 |
+| Free pages of the allocator | 1,170 | 610 | 710 | 30 |
+| Resident | 3,762 | 4,016 | 6,685 | 1,193 |
+
+Wrong guess: I expected old depths and candidates to live until the round's end. A sole member already frees them with
+their last task: the run store peaks 7 to 15% above a round's input. 5 to 8% of the runs is unused capacity.
+
+## Allocator arenas
+
+Each thread allocates from its own arena, which keeps its greatest size. The pool started three threads more than may run, and woke them in turn,
+so 4 threads' work moved among 7 arenas.
+
+| change | peak MiB, 4 threads | peak MiB; seconds, 32 threads |
+| --- | --: | --: |
+| Before | 3,807 | |
+| **A task goes to the idle thread with the lowest index** | 3,055 | 4,076; 9.5 |
+| 8 arenas | | 3,780; 10.2 |
+| One arena | 2,678 | 3,744; 16.0 |
+
+One run each. Fewer arenas cost too much time. Untried: a free list of run buffers that all threads share. It could gain what one arena does,
+8 to 12%, without its lock. Huge pages (`glibc.malloc.hugetlb=1`) changed neither time nor memory on four designs.
+
+## Snapshots that wait for the disk
+
+A snapshot or a trace entry held all its runs until it was synced, and a checkpoint until its copy was confirmed. Both now hold only the runs
+that are not yet written or sent, and start with those that the step frees. Meanwhile the entry is a mixture of runs and blocks, so a replay can read it at any time.
+That helps only if the disk is about as fast as the search; see [step-life.md](step-life.md#bytes-per-position-of-the-widest-depth).
+
+Not built: letting the tasks wait for the writer when memory is short. It would stop the search for the whole write, where
+spilling writes as many bytes without a sync.
+
+## The kept snapshot
+
+A member of a distributed search keeps the step's input, so that a failure repeats only that step. Dropping it always would make every failure repeat
+seconds of all members' work. It is therefore evicted only when runs are about to spill, with three conditions:
+
+| condition | reason |
+| --- | --- |
+| It takes 1/8 of the memory for runs, and is mostly resident. | Otherwise the search spills anyway, or another job is the cause. |
+| The attempt has saved a snapshot; after two recoveries, one beyond its first step. | That bounds the repeated work, and each attempt ends later than it began. |
+| The step is neither cached nor part of a handover. | Those need the very same runs. |
+
+Bytes spilled in the simulator, on 4 nodes, with this and the preceding change:
+
+| memory for runs | 10,000 | 12,000 | 13,000 | 14,000 | 15,000 | 16,000 |
+| --- | --: | --: | --: | --: | --: | --: |
+| Before | 129,221 | 123,401 | 88,991 | 33,960 | 32,268 | 31,284 |
+| After | 123,403 | 68,176 | 43,274 | 19,165 | 391 | 0 |
+
+A wipe under heavy spilling repeats 81% of that scenario's search, before and after: its simulated file thread is saturated, and the log falls behind.
