@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -57,8 +58,9 @@ void step_payload(const Representation& representation, KeyWord band, std::strin
 
 // Returns the payload of the headers in `bytes`, each followed by its words, or an empty one.
 std::string check_round_trip(std::string_view bytes, MatrixIndex matrix) {
-  RecordBuffer buffer;
-  const PanelOutput first = buffer.reserve_panels(bytes.size() / 4);
+  std::vector<std::uint32_t> headers((bytes.size() / 4) + kPanelWordCount);
+  std::vector<std::uint32_t> words(headers.size());
+  const PanelOutput first{headers.data(), words.data()};
   PanelOutput end = first;
   while (bytes.size() >= 4) {
     const std::uint32_t header = load_unaligned<std::uint32_t>(bytes.data()) | 1;
@@ -71,10 +73,10 @@ std::string check_round_trip(std::string_view bytes, MatrixIndex matrix) {
   }
   const PanelRecord record = end.get_record(first);
   if (record.headers.empty()) return {};
-  RecordCodec codec;
-  std::string payload(codec.pack_record(matrix, record));
+  WordArray payload_buffer;
+  std::string payload(pack_record(matrix, record, payload_buffer));
   RecordBuffer copy_buffer;
-  const PanelRecord copy = codec.unpack_record(payload, copy_buffer);
+  const PanelRecord copy = unpack_record(payload, copy_buffer);
   CHECK(std::ranges::equal(record.headers, copy.headers) &&
             std::ranges::equal(record.words, copy.words),
         "round trip changed a record of {} panels", record.headers.size());
@@ -88,8 +90,15 @@ void check_input(KeyWord band, std::size_t target_index, std::string_view bytes)
   hwy::SetSupportedTargetsForTest(kTargets[target_index]);
   auto& representation = representations[target_index];
   if (!representation) representation = create_tray_representation();
-  step_payload(*representation, band, bytes);
   step_payload(*representation, band, check_round_trip(bytes, 0));
+  // Unlike a run's payload, the input has no spare capacity that would hide a read beyond it.
+  try {
+    RecordBuffer buffer;
+    unpack_record(bytes, buffer);
+  } catch (const CorruptDataError&) {
+    return;
+  }
+  step_payload(*representation, band, bytes);
 }
 
 }  // namespace

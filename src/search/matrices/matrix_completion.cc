@@ -119,7 +119,7 @@ CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   const DenseMatrix matrix(visit.layout, scratch);
   std::size_t column_word_count = apply_inner_moves(visit, matrix);
   for (const std::string_view payload : visit.candidates) {
-    const PanelRecord record = scratch.codec.unpack_record(payload, scratch.rows, matrix.area);
+    const PanelRecord record = unpack_record(payload, scratch.rows, matrix.area);
     matrix.add_panels(record);
     column_word_count += record.words.size() / 2;
   }
@@ -127,8 +127,8 @@ CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   transpose_side<kSuffixSide, true>(matrix, column_word_count);
   for (const PanelRecord& record : visit.previous) matrix.remove_panels(record);
   for (const std::string_view payload : visit.older) {
-    matrix.remove_panels(scratch.codec.unpack_record(payload, scratch.rows,
-                                                     visit.layout.get_end_index(kPrefixSide)));
+    matrix.remove_panels(
+        unpack_record(payload, scratch.rows, visit.layout.get_end_index(kPrefixSide)));
   }
 
   CompletedMatrix completed{.rows = matrix.encode_side<kPrefixSide>(scratch.rows)};

@@ -43,16 +43,15 @@ struct MatrixScratch {
   WordArray panel_flags;  // A byte per panel.
   WordArray panel_bits;   // A bit per panel, which is set if the panel can be nonzero.
   WordArray strips;       // Of a SquareTransposer.
-  RecordCodec codec;
-  RecordBuffer rows;  // Of the completed matrix, and of a payload before that.
+  RecordBuffer rows;      // Of the completed matrix, and of a payload before that.
   RecordBuffer parent_columns;
   std::array<WordArray, 3> lists;  // Temporary.
   std::array<WordArray, 5> pruning_lists;
   PrefetchQueue prefetches;  // What the next visits read.
 
   [[nodiscard]] std::size_t get_byte_count() const {
-    std::size_t byte_count = panels.get_byte_count() + codec.get_byte_count() +
-                             rows.get_byte_count() + parent_columns.get_byte_count();
+    std::size_t byte_count =
+        panels.get_byte_count() + rows.get_byte_count() + parent_columns.get_byte_count();
     for (const WordArray& array : lists) byte_count += array.get_byte_count();
     for (const WordArray& array : pruning_lists) byte_count += array.get_byte_count();
     return byte_count;

@@ -43,14 +43,15 @@ class MatrixRepresentation final : public Representation {
     RecordWriter writer(partition_map, runs);
     std::vector<std::uint32_t> addresses;
     RecordBuffer buffer;
-    RecordCodec codec;
+    WordArray payload_buffer;
     const std::vector<LocatedKey> located_keys = locate_keys(keys);
     for (auto key = located_keys.begin(); key != located_keys.end();) {
       const MatrixIndex matrix = key->bit.matrix;
       for (addresses.clear(); key != located_keys.end() && key->bit.matrix == matrix; ++key)
         addresses.push_back(key->bit.address);
-      writer.append_record(matrix / kMatricesPerBand,
-                           codec.pack_record(matrix, collect_addresses(addresses, buffer)));
+      writer.append_record(
+          matrix / kMatricesPerBand,
+          pack_record(matrix, collect_addresses(addresses, buffer), payload_buffer));
     }
     writer.finish_runs();
     return runs;
@@ -66,14 +67,13 @@ class MatrixRepresentation final : public Representation {
     };
     std::vector<KeyWord> found_keys;
     RecordBuffer buffer;
-    RecordCodec codec;
     const auto search_run = [&](const Run& run) {
       for (const Chunk& chunk : run.chunks) {
         const std::string_view payload = get_chunk_slice(run, chunk).payload;
         const MatrixIndex matrix = find_matrix(chunk, payload);
         std::span<const LocatedKey> query = select_keys({matrix, matrix});
         if (query.empty()) continue;
-        codec.unpack_record(payload, buffer)
+        unpack_record(payload, buffer)
             .visit_words([&](std::uint32_t first_address, std::uint32_t word) {
               for (; !query.empty() && query[0].bit.address < first_address + 32;
                    query = query.subspan(1)) {
@@ -116,18 +116,17 @@ class MatrixRepresentation final : public Representation {
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
     std::optional<Position> smallest;
     RecordBuffer buffer;
-    RecordCodec codec;
     for (const Chunk& chunk : run.chunks) {
       const std::string_view payload = get_chunk_slice(run, chunk).payload;
-      keep_smallest_position(*plan_, find_matrix(chunk, payload),
-                             codec.unpack_record(payload, buffer), smallest);
+      keep_smallest_position(*plan_, find_matrix(chunk, payload), unpack_record(payload, buffer),
+                             smallest);
     }
     return smallest ? space_->encode_position(*smallest) : Key();
   }
 
  private:
   static MatrixIndex find_matrix(const Chunk& chunk, std::string_view payload) {
-    return (chunk.first_prefix * kMatricesPerBand) + RecordCodec::read_index_in_band(payload);
+    return (chunk.first_prefix * kMatricesPerBand) + read_index_in_band(payload);
   }
 
   // Returns the keys in ascending order of their bits.

@@ -180,17 +180,17 @@ class MatrixStepper final : public DepthStepper {
       visit.candidates.clear();
     }
     for (const auto& [prefix, payload] : band.records[kOlderRole])
-      visits_[RecordCodec::read_index_in_band(payload)].older.push_back(payload);
+      visits_[read_index_in_band(payload)].older.push_back(payload);
     for (const auto& [prefix, payload] : band.records[kCandidateRole])
-      visits_[RecordCodec::read_index_in_band(payload)].candidates.push_back(payload);
+      visits_[read_index_in_band(payload)].candidates.push_back(payload);
     // A conversion can leave more records than a band has matrices.
     previous_buffers_.resize(
         std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
     auto buffer = previous_buffers_.begin();
     const std::uint32_t end_index = band.tables->layout.get_end_index(kPrefixSide);
     for (const auto& [prefix, payload] : band.records[kPreviousRole]) {
-      const MatrixIndex index = RecordCodec::read_index_in_band(payload);
-      const PanelRecord record = scratch_.codec.unpack_record(payload, *buffer++, end_index);
+      const MatrixIndex index = read_index_in_band(payload);
+      const PanelRecord record = unpack_record(payload, *buffer++, end_index);
       visits_[index].previous.push_back(record);
       for (const Side side : kSides)
         visits_[index ^ (plan_.move_parity * get_parity_bit(side))].parents[side].push_back(record);
@@ -221,7 +221,7 @@ class MatrixStepper final : public DepthStepper {
 
   void write_record(RecordWriter& writer, MatrixIndex matrix, const PanelRecord& record,
                     Task& task) {
-    const std::string_view payload = scratch_.codec.pack_record(matrix, record);
+    const std::string_view payload = pack_record(matrix, record, scratch_.lists[2]);
     writer.append_record(matrix / kMatricesPerBand, payload);
     task.undrained_bytes += payload.size();
   }

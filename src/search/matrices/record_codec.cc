@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/errors.h"
@@ -46,22 +47,67 @@ HWY_INLINE std::uint8_t* pack_values(std::size_t count, std::uint8_t* bitmap,
   return bytes;
 }
 
-// Calls consume(index, part) for the `count` values of the array at `bitmap`, and for the zeros
-// that complete their last panel. Returns the array's end. Precondition: count > 0, and two panels
-// are readable at `end`.
-HWY_INLINE const std::uint8_t* unpack_values(std::size_t count, const std::uint8_t* bitmap,
-                                             const std::uint8_t* end, const auto& consume) {
-  const std::uint8_t* bytes = bitmap + get_bitmap_size(count);
-  for (std::size_t index = 0; index < count; index += kPanelWordCount, bitmap += sizeof(ByteBits)) {
-    if (bytes > end) [[unlikely]]
-      throw CorruptDataError("a matrix record is truncated");
-    const std::size_t unused_count = kPanelWordCount - std::min<std::size_t>(count - index, 16);
-    read_nonzero_bytes(bytes, load_unaligned<ByteBits>(bitmap) & (~ByteBits{0} >> 4 * unused_count),
-                       [&](std::uint32_t offset, Part part)
-                           HWY_ATTR { consume(index + offset, part); });
+// Reads the arrays of a payload, without an access beyond its end.
+class ArrayReader {
+ public:
+  explicit ArrayReader(std::string_view arrays)
+      : next_(reinterpret_cast<const std::uint8_t*>(arrays.data())),
+        end_(next_ + arrays.size()),
+        tail_(end_ - std::min(arrays.size(), kPanelByteCount)) {
+    std::memcpy(padded_tail_.data(), tail_, end_ - tail_);
   }
-  return bytes;
-}
+
+  [[nodiscard]] std::size_t get_unread_size() const { return end_ - next_; }
+
+  // Precondition of read_values. Throws CorruptDataError.
+  void require_bitmap(std::size_t value_count) const {
+    if (get_bitmap_size(value_count) > get_unread_size())
+      throw CorruptDataError(fmt::format("a matrix record cannot have {} values", value_count));
+  }
+
+  // Calls consume(index, part) for the `count` values of the next array, and for the zeros that
+  // complete their last panel. Throws CorruptDataError.
+  HWY_INLINE void read_values(std::size_t count, const auto& consume) {
+    const std::uint8_t* bitmap = next_;
+    const std::uint8_t* bytes = bitmap + get_bitmap_size(count);
+    std::size_t index = 0;
+    const auto read_next_panel = [&](const std::uint8_t* input, ByteBits bits) HWY_ATTR {
+      read_nonzero_bytes(input, bits, [&](std::uint32_t offset, Part part) HWY_ATTR {
+        consume(index + offset, part);
+      });
+      __builtin_prefetch(bytes + kPrefetchDistance);
+      bytes += hwy::PopCount(bits);
+      bitmap += sizeof(ByteBits);
+      index += kPanelWordCount;
+    };
+    for (const std::uint8_t* const tail = tail_;
+         index < (count & -std::size_t{kPanelWordCount}) && bytes < tail;)
+      read_next_panel(bytes, load_unaligned<ByteBits>(bitmap));
+    while (index < count) {
+      const std::size_t value_count = std::min<std::size_t>(count - index, kPanelWordCount);
+      const ByteBits bits = load_unaligned<ByteBits>(find_readable_bytes(bitmap)) &
+                            (~ByteBits{0} >> (4 * (kPanelWordCount - value_count)));
+      if (std::cmp_greater(hwy::PopCount(bits), end_ - bytes))
+        throw CorruptDataError("a matrix record is truncated");
+      read_next_panel(find_readable_bytes(bytes), bits);
+    }
+    next_ = bytes;
+  }
+
+ private:
+  static constexpr std::size_t kPrefetchDistance = 1024;
+
+  // Returns `bytes` or a copy of them, at which a whole panel can be read.
+  [[nodiscard]] HWY_INLINE const std::uint8_t* find_readable_bytes(
+      const std::uint8_t* bytes) const {
+    return bytes < tail_ ? bytes : padded_tail_.data() + (bytes - tail_);
+  }
+
+  const std::uint8_t* next_;
+  const std::uint8_t* end_;
+  const std::uint8_t* tail_;
+  std::array<std::uint8_t, 2 * kPanelByteCount> padded_tail_{};
+};
 
 std::uint8_t* pack_arrays(const PanelRecord& record, std::uint8_t* output) {
   const std::uint32_t* const headers = record.headers.data();
@@ -76,14 +122,16 @@ std::uint8_t* pack_arrays(const PanelRecord& record, std::uint8_t* output) {
                          HWY_ATTR { return load_part(words + index); });
 }
 
-PanelRecord unpack_arrays(std::size_t panel_count, const std::uint8_t* input,
-                          const std::uint8_t* end, std::uint32_t end_index, RecordBuffer& buffer) {
+PanelRecord unpack_arrays(std::size_t panel_count, std::string_view arrays, std::uint32_t end_index,
+                          RecordBuffer& buffer) {
+  ArrayReader reader(arrays);
+  reader.require_bitmap(panel_count);
   std::uint32_t* const headers = buffer.headers.reserve_words(panel_count);
   const Part lane_mask = broadcast_word(kHeaderUnit - 1);
   Part last_index = broadcast_word(0);
   Part max_index = last_index;
   Part word_counts = last_index;
-  input = unpack_values(panel_count, input, end, [&](std::size_t index, Part part) HWY_ATTR {
+  reader.read_values(panel_count, [&](std::size_t index, Part part) HWY_ATTR {
     const Part lanes = hn::And(part, lane_mask);
     const Part indices = add_prefix_sums(hn::Xor(part, lanes), last_index);
     store_part(hn::Or(indices, lanes), headers + index);
@@ -94,13 +142,13 @@ PanelRecord unpack_arrays(std::size_t panel_count, const std::uint8_t* input,
   const std::size_t word_count = hn::GetLane(hn::SumOfLanes(PartTag(), word_counts));
   if (panel_index >= end_index)
     throw CorruptDataError(fmt::format("panel_index={} is outside its matrix", panel_index));
-  if (word_count < panel_count || static_cast<std::ptrdiff_t>(word_count / 2) > end - input)
-    throw CorruptDataError(fmt::format("a matrix record cannot have word_count={}", word_count));
+  if (word_count < panel_count) throw CorruptDataError("a matrix record has an empty panel");
+  reader.require_bitmap(word_count);
   std::uint32_t* const words = buffer.words.reserve_words(word_count);
-  input = unpack_values(word_count, input, end, [words](std::size_t index, Part part) HWY_ATTR {
-    store_part(part, words + index);
-  });
-  if (input != end) throw CorruptDataError("the arrays of a matrix record do not fill it exactly");
+  reader.read_values(word_count, [words](std::size_t index, Part part)
+                                     HWY_ATTR { store_part(part, words + index); });
+  if (reader.get_unread_size() > 0)
+    throw CorruptDataError("the arrays of a matrix record do not fill it exactly");
   return {{headers, panel_count}, {words, word_count}};
 }
 
@@ -123,7 +171,7 @@ RecordTag read_record_tag(std::string_view payload) {
   const RecordTag tag =
       payload.size() > sizeof(RecordTag) ? load_unaligned<RecordTag>(payload.data()) : 0;
   const std::size_t panel_count = tag / kMatricesPerBand;
-  if (panel_count == 0 || panel_count > payload.size()) {
+  if (panel_count == 0) {
     throw CorruptDataError(
         fmt::format("a record of {} bytes has panel_count={}", payload.size(), panel_count));
   }
@@ -132,26 +180,23 @@ RecordTag read_record_tag(std::string_view payload) {
 
 }  // namespace
 
-MatrixIndex RecordCodec::read_index_in_band(std::string_view payload) {
+MatrixIndex read_index_in_band(std::string_view payload) {
   return read_record_tag(payload) % kMatricesPerBand;
 }
 
-std::string_view RecordCodec::pack_record(MatrixIndex matrix, const PanelRecord& record) {
+std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer) {
   const std::size_t value_count = record.headers.size() + record.words.size();
-  std::uint32_t* const tag = bytes_.reserve_words(value_count + (value_count / 8));
+  std::uint32_t* const tag = buffer.reserve_words(value_count + (value_count / 8));
   *tag = (record.headers.size() * kMatricesPerBand) + (matrix % kMatricesPerBand);
   const std::uint8_t* const end =
       HWY_DYNAMIC_DISPATCH(pack_arrays)(record, reinterpret_cast<std::uint8_t*>(tag + 1));
   return {reinterpret_cast<const char*>(tag), reinterpret_cast<const char*>(end)};
 }
 
-PanelRecord RecordCodec::unpack_record(std::string_view payload, RecordBuffer& buffer,
-                                       std::uint32_t end_index) {
+PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, std::uint32_t end_index) {
   const std::size_t panel_count = read_record_tag(payload) / kMatricesPerBand;
-  auto* const bytes = reinterpret_cast<std::uint8_t*>(bytes_.reserve_words(payload.size() / 4));
-  std::memcpy(bytes, payload.data(), payload.size());
-  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, bytes + sizeof(RecordTag),
-                                             bytes + payload.size(), end_index, buffer);
+  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, payload.substr(sizeof(RecordTag)),
+                                             end_index, buffer);
 }
 
 }  // namespace neroli

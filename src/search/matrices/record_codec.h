@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -8,26 +7,18 @@
 
 namespace neroli {
 
-// Converts between a PanelRecord and its payload in a run, which omits its zero bytes.
+// These convert between a PanelRecord and its payload in a run, which omits its zero bytes.
 // docs/bit-matrices.md specifies the format, which does not depend on the processor.
-// Only one thread may use a codec at a time.
-class RecordCodec {
- public:
-  // Returns the index of the payload's matrix in its band. Throws CorruptDataError.
-  static MatrixIndex read_index_in_band(std::string_view payload);
 
-  // The payload is valid until the next call. Precondition: `record` has a panel.
-  std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record);
+// Returns the payload, which is in `buffer`. Precondition: `record` has a panel.
+std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer);
 
-  // Returns a record in `buffer` that has one word for each bit of its headers. Is memory-safe for
-  // any payload. Throws CorruptDataError, also if a panel's index is `end_index` or greater.
-  PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer,
-                            std::uint32_t end_index = kHeaderUnit);
+// Returns the index of the payload's matrix in its band. Throws CorruptDataError.
+MatrixIndex read_index_in_band(std::string_view payload);
 
-  [[nodiscard]] std::size_t get_byte_count() const { return bytes_.get_byte_count(); }
-
- private:
-  WordArray bytes_;  // A payload, followed by space for whole vectors.
-};
+// Returns a record in `buffer` that has one word for each bit of its headers. Is memory-safe for
+// any payload. Throws CorruptDataError, also if a panel's index is `end_index` or greater.
+PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer,
+                          std::uint32_t end_index = kHeaderUnit);
 
 }  // namespace neroli

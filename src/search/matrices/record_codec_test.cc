@@ -29,15 +29,15 @@ void visit_vector_targets(const auto& visit) {
 
 std::string pack_addresses(MatrixIndex matrix, const std::vector<std::uint32_t>& addresses) {
   RecordBuffer buffer;
-  return std::string(RecordCodec().pack_record(matrix, collect_addresses(addresses, buffer)));
+  WordArray payload_buffer;
+  return std::string(pack_record(matrix, collect_addresses(addresses, buffer), payload_buffer));
 }
 
 std::vector<std::uint32_t> unpack_addresses(std::string_view payload,
                                             std::uint32_t end_index = kHeaderUnit) {
   RecordBuffer buffer;
   std::vector<std::uint32_t> addresses;
-  RecordCodec()
-      .unpack_record(payload, buffer, end_index)
+  unpack_record(payload, buffer, end_index)
       .visit_words([&](std::uint32_t first_address, std::uint32_t word) {
         for (; word != 0; word &= word - 1)
           addresses.push_back(first_address + std::countr_zero(word));
@@ -57,7 +57,7 @@ TEST(RecordCodecTest, WritesTheDocumentedFormat) {
     EXPECT_EQ(pack_addresses(6, addresses), expected_payload);
     EXPECT_EQ(unpack_addresses(expected_payload), addresses);
   });
-  EXPECT_EQ(RecordCodec::read_index_in_band(expected_payload), 2);
+  EXPECT_EQ(read_index_in_band(expected_payload), 2);
 }
 
 TEST(RecordCodecTest, RandomRecordsHaveTheSameBytesOnEveryTarget) {

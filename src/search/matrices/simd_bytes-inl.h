@@ -36,18 +36,47 @@ HWY_INLINE ByteBits find_nonzero_bytes(const std::uint8_t* bytes) {
 }
 
 #if HWY_TARGET != HWY_AVX3_DL
-// Writes 8 bytes to `output`: those of `input` in `bits` at the front, or with kIsInverse its first
-// ones at `bits` and zeros at the others.
-template <bool kIsInverse>
-HWY_INLINE void permute_selected_bytes(const std::uint8_t* input, std::uint8_t bits,
-                                       std::uint8_t* output) {
-  static constexpr auto kIndices = list_selection_indices<8, kIsInverse>();
+// Writes 8 bytes to `output`, which start with those of `input` in `bits`.
+HWY_INLINE void compress_bytes(const std::uint8_t* input, std::uint8_t bits, std::uint8_t* output) {
+  static constexpr auto kIndices = list_selection_indices<8, false>();
 #if HWY_TARGET == HWY_SCALAR
-  for (const std::int8_t index : kIndices[bits]) *output++ = index < 0 ? 0 : input[index];
+  for (const std::int8_t index : kIndices[bits]) *output++ = input[index];
 #else
   const hn::CappedTag<std::uint8_t, 8> tag;
   const auto indices = hn::LoadU(tag, reinterpret_cast<const std::uint8_t*>(&kIndices[bits]));
-  hn::StoreU(hn::TableLookupBytesOr0(hn::LoadU(tag, input), indices), tag, output);
+  hn::StoreU(hn::TableLookupBytes(hn::LoadU(tag, input), indices), tag, output);
+#endif
+}
+
+// Returns the vector that has the next bytes of `input` at `bits`, and zeros elsewhere. Advances
+// `input` past them.
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> expand_bytes(Tag tag, const std::uint8_t*& input, ByteBits bits) {
+#if HWY_TARGET == HWY_SCALAR
+  std::uint32_t word = 0;
+  for (std::size_t byte = 0; byte < sizeof(word); ++byte) {
+    if ((bits >> byte & 1) != 0) word |= std::uint32_t{*input++} << (8 * byte);
+  }
+  return hn::Set(tag, word);
+#else
+  constexpr std::size_t kHalfSize = sizeof(hn::Vec<Tag>) / 2;
+  if constexpr (kHalfSize > 8) {
+    const auto lower = expand_bytes(hn::Half<Tag>(), input, bits);
+    return hn::Combine(tag, expand_bytes(hn::Half<Tag>(), input, bits >> kHalfSize), lower);
+  } else {
+    static constexpr auto kIndices = list_selection_indices<8, true>();
+    const hn::Full64<std::uint8_t> half_tag;
+    const auto get_indices = [&](std::uint8_t half_bits) HWY_ATTR {
+      return hn::LoadU(half_tag, reinterpret_cast<const std::uint8_t*>(&kIndices[half_bits]));
+    };
+    const hn::Full128<std::uint8_t> byte_tag;
+    const auto indices = hn::Combine(
+        byte_tag, hn::Add(get_indices(bits >> 8), hn::Set(half_tag, hwy::PopCount(bits & 0xFF))),
+        get_indices(bits));
+    const auto bytes =
+        hn::LoadU(byte_tag, std::exchange(input, input + hwy::PopCount(bits & 0xFFFF)));
+    return hn::BitCast(tag, hn::TableLookupBytesOr0(bytes, indices));
+  }
 #endif
 }
 #endif
@@ -67,7 +96,7 @@ HWY_INLINE ByteBits write_nonzero_bytes(std::uint8_t*& output, const auto& get_p
   const ByteBits bits = find_nonzero_bytes(bytes);
   for (std::size_t first = 0; first < kPanelByteCount; first += 8) {
     const std::uint8_t group_bits = bits >> first;
-    permute_selected_bytes<false>(bytes + first, group_bits, output);
+    compress_bytes(bytes + first, group_bits, output);
     output += hwy::PopCount(group_bits);
   }
 #endif
@@ -75,20 +104,14 @@ HWY_INLINE ByteBits write_nonzero_bytes(std::uint8_t*& output, const auto& get_p
 }
 
 // The inverse: calls consume(word_offset, part). It can read a whole panel at `input`.
-HWY_INLINE void read_nonzero_bytes(const std::uint8_t*& input, ByteBits bits, const auto& consume) {
+HWY_INLINE void read_nonzero_bytes(const std::uint8_t* input, ByteBits bits, const auto& consume) {
 #if HWY_TARGET == HWY_AVX3_DL
   const __m512i bytes = _mm512_loadu_si512(input);
-  input += hwy::PopCount(bits);
-  consume(0, Part{_mm512_maskz_mov_epi8(bits, _mm512_mask_expand_epi8(bytes, bits, bytes))});
+  consume(0, Part{_mm512_mask_expand_epi8(create_opaque_zeros(), bits, bytes)});
 #else
-  alignas(64) std::array<std::uint32_t, kPanelWordCount> words;
-  for (std::size_t first = 0; first < kPanelByteCount; first += 8) {
-    const std::uint8_t group_bits = bits >> first;
-    permute_selected_bytes<true>(input, group_bits,
-                                 reinterpret_cast<std::uint8_t*>(words.data()) + first);
-    input += hwy::PopCount(group_bits);
-  }
-  visit_parts([&](std::uint32_t offset) HWY_ATTR { consume(offset, load_part(&words[offset])); });
+  visit_parts([&](std::uint32_t offset) HWY_ATTR {
+    consume(offset, expand_bytes(PartTag(), input, bits >> (4 * offset)));
+  });
 #endif
 }
 

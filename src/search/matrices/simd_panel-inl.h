@@ -74,16 +74,23 @@ constexpr auto list_selection_indices() {
   return indices;
 }
 
+#if HWY_TARGET <= HWY_AVX3
+// The zero-masking forms of compression and expansion have a false dependency on their destination
+// register on AMD CPUs. The compiler would choose them if it knew that this value is zero.
+HWY_INLINE __m512i create_opaque_zeros() {
+  __m512i zeros;
+  asm volatile("vpxord %x0, %x0, %x0" : "=v"(zeros));
+  return zeros;
+}
+#endif
+
 // Moves the lanes in `lane_bits` to the front, or with kIsInverse the front lanes to them and zeros
 // to the others.
 template <bool kIsInverse>
 HWY_INLINE Part permute_selected(Part part, LaneBits lane_bits) {
 #if HWY_TARGET <= HWY_AVX3
-  // The zero-masking forms have a false dependency on their destination register on AMD CPUs.
   if constexpr (!kIsInverse) return {_mm512_mask_compress_epi32(part.raw, lane_bits, part.raw)};
-  __m512i zeros;
-  asm volatile("vpxord %x0, %x0, %x0" : "=v"(zeros));
-  return {_mm512_mask_expand_epi32(zeros, lane_bits, part.raw)};
+  return {_mm512_mask_expand_epi32(create_opaque_zeros(), lane_bits, part.raw)};
 #else
   alignas(64) static constexpr auto kIndices = list_selection_indices<kPartLaneCount, kIsInverse>();
   const hn::RebindToSigned<PartTag> signed_tag;

@@ -1,6 +1,7 @@
 #include "search/matrices/successor_buffer.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace neroli {
 
@@ -8,7 +9,7 @@ namespace {
 
 // Advances `size`.
 void append_words(RecordWords source, WordArray& array, std::size_t& size) {
-  std::ranges::copy(source, array.reserve_words(size + source.size()) + size);
+  std::memcpy(array.reserve_words(size + source.size()) + size, source.data(), source.size_bytes());
   size += source.size();
 }
 
@@ -42,9 +43,10 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer) {
       append_words(batch.headers, joined_.headers, header_count);
       append_words(batch.words, joined_.words, word_count);
     }
-    const std::string_view payload = codec_.pack_record(
+    const std::string_view payload = pack_record(
         matrix,
-        {{joined_.headers.get_words(), header_count}, {joined_.words.get_words(), word_count}});
+        {{joined_.headers.get_words(), header_count}, {joined_.words.get_words(), word_count}},
+        payload_);
     writer.append_record(matrix / kMatricesPerBand, payload);
     byte_count += payload.size();
   }

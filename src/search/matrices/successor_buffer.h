@@ -49,7 +49,7 @@ class SuccessorBuffer {
   }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const {
-    return panels_.get_byte_count() + joined_.get_byte_count() + codec_.get_byte_count() +
+    return panels_.get_byte_count() + joined_.get_byte_count() + payload_.get_byte_count() +
            (batch_keys_.capacity() * (sizeof(BatchEnd) + (2 * sizeof(KeyWord))));
   }
 
@@ -71,7 +71,7 @@ class SuccessorBuffer {
   KeySorter sorter_{1};
   RecordBuffer panels_;
   RecordBuffer joined_;
-  RecordCodec codec_;
+  WordArray payload_;
   std::size_t max_word_count_ = SIZE_MAX;
   std::function<void()> on_overflow_;
 };

@@ -19,6 +19,18 @@ constexpr std::size_t kInitialChunkCount = 128;
 constexpr std::size_t kCacheLineSize = 64;
 constexpr std::size_t kPrefetchDistance = 2048;
 
+// A new payload is rarely in the cache. Small pieces also keep the C library from copying with a
+// string instruction, which waits longer for such memory.
+void append_prefetching(std::string& payload, std::string_view bytes) {
+  constexpr std::size_t kPieceSize = 512;
+  for (std::size_t first = 0; first < bytes.size(); first += kPieceSize) {
+    const std::string_view piece = bytes.substr(first, kPieceSize);
+    for (std::size_t offset = 0; offset < piece.size(); offset += kCacheLineSize)
+      __builtin_prefetch(payload.data() + payload.size() + kPrefetchDistance + offset, 1);
+    payload += piece;
+  }
+}
+
 }  // namespace
 
 KeyDigest compute_record_digest(const RecordView& record) {
@@ -91,17 +103,14 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
     run.payload.reserve(kRunPayloadSizeLimit / 16);
     run.chunks.reserve(kInitialChunkCount);
   }
-  run.append_chunk({prefix, prefix}, payload, {});
-  run.payload += payload_tail;
+  run.append_chunk({prefix, prefix}, {}, {});
+  append_prefetching(run.payload, payload);
+  append_prefetching(run.payload, payload_tail);
   const KeyDigest digest = compute_record_digest(
       {prefix, std::string_view(run.payload).substr(run.payload.size() - record_size)});
   run.chunks.back().payload_size = record_size;
   run.chunks.back().key_count = digest.count;
   run.digest += digest;
-  // A new payload is rarely in the cache.
-  for (std::size_t offset = std::min(record_size, kPrefetchDistance) & -kCacheLineSize; offset != 0;
-       offset -= kCacheLineSize)
-    __builtin_prefetch(run.payload.data() + run.payload.size() + kPrefetchDistance - offset, 1);
 }
 
 void RecordWriter::finish_runs() {
