@@ -6,7 +6,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
+from selenium.common.exceptions import (
+    ElementClickInterceptedException,
+    StaleElementReferenceException,
+)
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.chrome.service import Service as ChromiumService
 from selenium.webdriver.common.by import By
@@ -111,11 +114,13 @@ class Browser:
 
     def wait_until(self, get_value, description):
         """Returns the first true value of get_value()."""
-        wait = WebDriverWait(self.driver, TIMEOUT_SECONDS, 0.05, [StaleElementReferenceException])
+        # A reply can replace an element, or move it below a sticky bar. Nothing was clicked then.
+        transient_errors = [StaleElementReferenceException, ElementClickInterceptedException]
+        wait = WebDriverWait(self.driver, TIMEOUT_SECONDS, 0.05, transient_errors)
         return wait.until(lambda _: get_value(), f"timeout waiting for {description}")
 
     def retry_if_stale(self, action, description):
-        """Returns action(), repeating it if the page replaces an element that it has found."""
+        """Returns action(), repeating it if the page replaces or moves its element."""
         return self.wait_until(lambda: [action()], description)[0]
 
     def find_all(self, selector):
