@@ -8,6 +8,7 @@
 #include "search/moves/board/board_layout.h"
 #include "search/moves/board/weighted_generator.h"
 #include "search/moves/key_packing.h"
+#include "search/moves/lane/lane_batch_decoder.h"
 #include "search/moves/lane/lane_layout.h"
 #include "search/moves/scalar_key_generator.h"
 

@@ -7,6 +7,7 @@
 #include <random>
 #include <vector>
 
+#include "bound_evaluation.h"
 #include "bound_puzzle.h"
 #include "position_graph.h"
 #include "search/bounds/additive_bound.h"
@@ -31,22 +32,6 @@ std::unique_ptr<BoundFamily> create_small_additive_family(const Puzzle& puzzle,
                                                           const RuleTable& rules,
                                                           const PositionSpace& space) {
   return create_additive_family(puzzle, rules, space, kSmallEntryLimits);
-}
-
-ParallelContext create_reversed_context() {
-  return {.thread_count = 3, .run_parts = [](std::size_t count, const auto& run_part) {
-            while (count > 0) run_part(--count);
-          }};
-}
-
-std::vector<MoveBound> evaluate_positions(const PositionSpace& space, const LowerBound& bound,
-                                          const std::vector<Position>& positions) {
-  std::vector<KeyWord> keys;
-  for (const Position& position : positions)
-    std::ranges::copy(space.encode_position(position), std::back_inserter(keys));
-  std::vector<MoveBound> bounds(positions.size());
-  bound.create_evaluator()->evaluate_keys(keys, bounds);
-  return bounds;
 }
 
 void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bounds) {

@@ -6,6 +6,7 @@
 #include "search/bounds/additive_bound.h"
 #include "search/bounds/anonymous_bound.h"
 #include "search/bounds/goal_piece_bound.h"
+#include "search/bounds/interval_bound.h"
 
 namespace neroli {
 namespace {
@@ -20,6 +21,7 @@ bool names_most_pieces(const Puzzle& puzzle) {
 
 std::unique_ptr<BoundFamily> create_bound_family(const Puzzle& puzzle, const PositionSpace& space) {
   const RuleTable rules(puzzle);
+  if (auto family = create_interval_family(puzzle, rules, space)) return family;
   if (!names_most_pieces(puzzle)) {
     if (auto family = create_anonymous_family(puzzle, rules, space)) return family;
   }

@@ -37,6 +37,8 @@ class BatchDecoder {
 
   // By element of a Position, but identical pieces are in any order.
   [[nodiscard]] std::span<const BatchColumn<CellIndex>> get_anchors() const { return anchors_; }
+  // Returns true if they are always in the order of their lanes, and then of their cells.
+  [[nodiscard]] virtual bool has_lane_order() const { return false; }
   // The first empty tracked cells, ascending. If there are too few, the others are cell 0.
   [[nodiscard]] std::span<const BatchColumn<CellIndex>> get_empty_cells() const {
     return empty_cells_;
