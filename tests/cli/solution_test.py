@@ -13,6 +13,7 @@ from support import (
     wait_until,
 )
 
+STAYS_EXHAUSTIVE = ("--representation", "positions")
 NO_COUNTS = dict.fromkeys(("reachable_positions", "goal_positions", "depth_histogram"))
 # The Fifteen Puzzle, whose search never ends in a test, two moves from its goal.
 FIFTEEN_PUZZLE = {
@@ -40,7 +41,7 @@ def encode_field(number, value):
 
 
 def create_scrambled_puzzle():
-    """Returns a Fifteen Puzzle that no test can solve, and a solution that is not optimal."""
+    """Returns a Fifteen Puzzle that is too deep to enumerate, and a non-optimal solution."""
     cells, moves = list(FIFTEEN_PUZZLE["goal"]), []
     offsets = {"L": -1, "R": 1, "U": -5, "D": 5}
     for direction in "LLLUUURRRDDD" * 7 + "ULLURD" + "RDLLLUUURRRDDD":
@@ -103,6 +104,12 @@ class SolutionTest(CommandTest):
         for arguments, cause in (
             ((HUARONG_DAO, "--solution-only", "--hardest-start"), "excludes"),
             ((WORKLOADS / "small-no-goal.toml", "--solution-only"), "with a goal"),
+            ((HUARONG_DAO, "--method", "bounded"), "needs `solution_only`"),
+            ((HUARONG_DAO, "--solution-only", "--method", "fast"), "exhaustive"),
+            (
+                (HUARONG_DAO, "--solution-only", "--method=bounded", "--representation=matrices"),
+                "excludes",
+            ),
             ((HUARONG_DAO, "--max-seconds", "0"), "above 0"),
             ((HUARONG_DAO, "--max-seconds", "nan"), "above 0"),
             ((HUARONG_DAO, "--priority", "urgent"), "normal"),
@@ -163,7 +170,7 @@ class SolutionTest(CommandTest):
         puzzle, moves = create_scrambled_puzzle()
         path = self.write_file("scrambled.json", json.dumps(puzzle))
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 3))
-        job_id = self.run_json("submit", path)[0]["id"]
+        job_id = self.run_json("submit", path, *STAYS_EXHAUSTIVE)[0]["id"]
         backup = json.loads(self.run_neroli("export").stdout)
         [job_line] = backup["records"]
         # The solution record is in a later request than its job.
@@ -178,14 +185,16 @@ class SolutionTest(CommandTest):
             self.run_neroli("import", "backup")
             self.assertNotIn("proven_solution", self.get_job(job_id))
         [job] = self.run_json("submit", path, "--solution-only")
-        self.assertNotIn("result", job)
-        self.run_neroli("cancel", job_id, job["id"])
+        self.assertNotIn("source_job_id", job)
+        self.run_neroli("cancel", job_id)
+        wait_until(lambda: "result" in self.get_job(job["id"]), "it is solved")
+        self.assertLess(self.get_job(job["id"])["result"]["optimal_moves"], len(moves))
 
     def test_newer_backup_cancels_an_unfinished_job_and_stores_its_solution(self):
         puzzle, moves = create_scrambled_puzzle()
         path = self.write_file("scrambled.json", json.dumps(puzzle))
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 1))
-        job_id = self.run_json("submit", path)[0]["id"]
+        job_id = self.run_json("submit", path, *STAYS_EXHAUSTIVE)[0]["id"]
         older_text = self.run_neroli("export").stdout
         self.run_neroli("cancel", job_id)
         newer = json.loads(self.run_neroli("export").stdout)

@@ -118,6 +118,25 @@ class JobTest(PageTest):
         browser.wait_for_text("#job-state", "cancelled")
         self.assertNotIn("Reachable positions", browser.get_text("#job-view"))
 
+    def test_best_known_solution_is_not_shown_as_optimal(self):
+        browser = self.browser
+        puzzle = {
+            "metric": "step",
+            "start": [".XWVU", "TSRQP", "ONMLK", "JIHGF", "EDCBA"],
+            "goal": ["ABCDE", "FGHIJ", "KLMNO", "PQRST", "UVWX."],
+        }
+        browser.click_element("[name=solution_only]")
+        self.submit_text(json.dumps(puzzle), "running")
+        browser.wait_for_text("#replay-heading", "Best known solution")
+        browser.click_element("#cancel-job")
+        browser.driver.switch_to.alert.accept()
+        browser.wait_for_text("#job-state", "cancelled")
+        self.assertRegex(self.get_figures()["Lower bound"], r"at least 1\d\d moves")
+        self.assertIn("not proven", self.get_figures()["Best known solution"])
+        browser.click_element("#next-move")
+        browser.wait_for_text("#replay-status", "Move 1 of")
+        self.assertNotIn("ptimal", browser.get_text("#job-view"))
+
     def test_action_error_stays_until_the_next_action(self):
         browser = self.browser
         self.submit_text(LARGE_PUZZLE.read_text(), "running")

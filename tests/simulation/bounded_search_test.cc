@@ -107,6 +107,21 @@ TEST(BoundedSearchTest, MixesNoLimitsOfTheTwoSidesOfAPartition) {
   }
 }
 
+TEST(BoundedSearchTest, StartsAgainWithSmallerTablesIfNoNodeHoldsTheChosenOnes) {
+  Scenario scenario = create_bounded_scenario(3, 1);
+  scenario.tuning.initial_table_work = 1'000'000'000;
+  scenario.memory_capacities = {{1, 200'000}, {2, 200'000}};
+  scenario.tuning.positions_per_thread = 1000;  // The small nodes are no members.
+  scenario.tuning.solo_snapshot_interval = 10ms;
+  scenario.options.work_duration = {20ms, 40ms, 0, 40ms};
+  BoundedJob job(scenario, kForcedBounded);
+  job.wait_for_lower_bound(0, 1);
+  job.simulator.run_for(500ms);
+  ASSERT_FALSE(job.wait_for_lower_bound(0, 1).has_ended());
+  job.simulator.crash_node(0);
+  job.verify_bounded_result(1);
+}
+
 TEST(BoundedSearchTest, FullJobCountsAfterItsSolutionAndAConversion) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);

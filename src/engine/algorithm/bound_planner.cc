@@ -1,5 +1,7 @@
 #include "engine/algorithm/bound_planner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -11,7 +13,10 @@
 #include "base/probe.h"
 #include "design/forecast/growth_model.h"
 #include "design/forecast/placement_count.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_phase.h"
+#include "jobs/outcome_codec.h"
+#include "search/bounds/beam_search.h"
 
 namespace neroli {
 namespace {
@@ -22,12 +27,17 @@ namespace {
 constexpr double kTargetGrowth = 3;
 // A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
 constexpr std::uint64_t kProbeTableDivisor = 8;
+constexpr std::uint64_t kBeamDivisor = 16;
 // A job with counts first probes this much later, and with half of the work.
 constexpr std::uint64_t kFullJobProbeFactor = 32;
 // It does so only if its enumeration is expected to take this much work: about 14 CPU hours.
 constexpr double kMinFullJobWork = 1e12;
 // The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
 constexpr double kMinGain = 64;
+
+constexpr std::uint64_t kMinBeamWidth = 16;
+constexpr std::uint64_t kMinBeamMoveCount = 256;
+constexpr std::uint64_t kMaxBeamMoveCount = 2048;
 
 bool is_full_job(const wire::SearchState& state) {
   return state.exhaustive_phase().kind() == wire::PHASE_KIND_ENUMERATION;
@@ -59,6 +69,10 @@ class BoundPlanner {
 
   wire::BoundPlan create_plan() && {
     state_.action() == wire::ROUND_ACTION_PLAN ? plan_next_phase() : probe_bounds();
+    if (plan_.next_phase().kind() == wire::PHASE_KIND_BOUNDED) {
+      spdlog::debug("job {}: bounded search with level={} and move_limit={}", context_.job_id,
+                    progress_.level(), plan_.next_phase().move_limit());
+    }
     return std::move(plan_);
   }
 
@@ -68,7 +82,6 @@ class BoundPlanner {
     if (state_.phase().has_tables()) load_tables(loaded.emplace(get_phase_tables()));
     const bool is_too_small = loaded && loaded->move_limit && !bound_;
     const bool gives_up = progress_.has_max_search_work() &&
-                          progress_.best_known_solution().empty() &&
                           (is_too_small || progress_.search_work() > progress_.max_search_work());
     if (gives_up) record_probe("engine.abandon_bounded_search");
     if (gives_up || plan_.lower_bound() >= kInfiniteBound - 1) progress_.set_is_disabled(true);
@@ -76,26 +89,32 @@ class BoundPlanner {
       *plan_.mutable_next_phase() = state_.exhaustive_phase();
       return;
     }
-    const std::uint64_t earned_work =
-        context_.node.tuning.initial_table_work + progress_.search_work() + predict_search_work();
+    std::uint64_t earned_work = context_.node.tuning.initial_table_work;
+    // The exhaustive search may have been about to end.
+    if (progress_.probed_work() > 0)
+      earned_work = std::min(earned_work, progress_.probed_work() / 4);
+    earned_work += progress_.search_work() + progress_.last_work();
     // Level 0 would be nearly blind at a limit that other tables have raised so far.
     const BoundChoice choice = choose_tables(
         is_too_small ? std::max(earned_work, find_next_level_work().value_or(0)) : earned_work);
     if (choice != loaded || !bound_) return set_next_phase(wire::PHASE_KIND_PLANNING, choice);
+    if (!choice.move_limit) search_best_known_solution(earned_work / kBeamDivisor);
     set_next_phase(wire::PHASE_KIND_BOUNDED, choice);
     plan_.mutable_next_phase()->set_move_limit(choice.move_limit ? *choice.move_limit
                                                                  : choose_move_limit());
     std::uint64_t max_work = find_next_level_work().value_or(UINT64_MAX);
-    if (progress_.has_max_search_work() && progress_.best_known_solution().empty())
-      max_work = std::min(max_work, progress_.max_search_work());
+    if (progress_.has_max_search_work()) max_work = std::min(max_work, progress_.max_search_work());
     progress_.set_max_phase_work(max_work);
   }
 
   void probe_bounds() {
     const std::uint64_t work = state_.phase_work();
     progress_.set_probed_work(work);
-    if (!context_.node.tuning.bounded_search_depth && !predict_bounded_gain()) return;
-    progress_.set_max_search_work(std::max(work / 4, context_.node.tuning.initial_table_work));
+    const SearchTuning& tuning = context_.node.tuning;
+    if (!tuning.bounded_search_depth && !predict_bounded_gain()) return;
+    // Without a predicted gain, the change is only a trial.
+    if (tuning.bounded_search_depth || catalog_.choose_tables(progress_.level(), 0).move_limit)
+      progress_.set_max_search_work(std::max(work / 4, tuning.initial_table_work));
     plan_.mutable_next_phase()->set_kind(wire::PHASE_KIND_PLANNING);
   }
 
@@ -119,6 +138,7 @@ class BoundPlanner {
     if (!bound_ && !choice.move_limit) load_tables(choice = {progress_.level()});
     if (!bound_ || progress_.is_disabled()) return false;
     if (choice.move_limit) return true;
+    search_best_known_solution(work / kBeamDivisor);
     if (progress_.best_known_solution().empty()) return false;
     // A search with limit L has about as many positions as a blind one to depth L - start_bound_.
     const double move_count = progress_.best_known_move_count();
@@ -201,10 +221,6 @@ class BoundPlanner {
     return std::nullopt;
   }
 
-  [[nodiscard]] std::uint64_t predict_search_work() const {
-    return static_cast<std::uint64_t>(kTargetGrowth * static_cast<double>(progress_.last_work()));
-  }
-
   // A limit above the optimum only costs time, and the best known solution is within its own.
   std::uint32_t choose_move_limit() {
     if (progress_.previous_work() > 0 && progress_.last_work() > 0) {
@@ -223,6 +239,35 @@ class BoundPlanner {
                                         ? kInfiniteBound - 1
                                         : progress_.best_known_move_count();
     return limit + (increment / 2) >= max_limit ? max_limit : limit;
+  }
+
+  void search_best_known_solution(std::uint64_t max_work) {
+    const bool has_solution = !progress_.best_known_solution().empty();
+    const std::uint64_t useless_bound =
+        has_solution ? progress_.best_known_move_count() : kMaxBeamMoveCount / 2;
+    if (plan_.lower_bound() >= useless_bound) return;
+    const auto max_move_count = static_cast<std::uint32_t>(
+        has_solution ? progress_.best_known_move_count() - 1
+                     : std::clamp(4 * plan_.lower_bound(), kMinBeamMoveCount, kMaxBeamMoveCount));
+    const PositionSpace& space = *context_.space;
+    std::uint64_t width =
+        std::bit_floor(max_work / (max_move_count + 1) / (state_.neighbor_count() + 2) / 2);
+    while (width > 0 &&
+           estimate_beam_bytes(space, width, max_move_count) > get_capacity_bytes() / 4)
+      width /= 2;
+    if (width < std::max(kMinBeamWidth, 2 * progress_.beam_width())) return;
+    progress_.set_beam_width(width);
+    const MemoryAccountant& accountant = context_.node.memory_accountant;
+    const MemoryReservation memory =
+        accountant.charge_bytes(estimate_beam_bytes(space, width, max_move_count));
+    accountant.restore_headroom();
+    std::vector<KeyWord> keys;
+    for (const Key& key : search_beam(space, *bound_, width, max_move_count, threads_))
+      keys.insert(keys.end(), key.begin(), key.end());
+    if (keys.empty()) return;
+    const std::vector<Move> moves = build_solution(context_, keys);
+    progress_.set_best_known_move_count(moves.size());
+    progress_.set_best_known_solution(encode_solution(moves));
   }
 
   void set_next_phase(wire::PhaseKind kind, BoundChoice choice) {
@@ -255,8 +300,7 @@ bool is_bound_probe_due(const wire::SearchState& state, const AttemptContext& co
   return is_due && !state.is_replay() && !state.bound_progress().is_disabled() &&
          state.phase().kind() == state.exhaustive_phase().kind() && !context.puzzle.goals.empty() &&
          state.goal_key().empty() && state.pending_goal_key().empty() &&
-         static_cast<RepresentationKind>(state.representation_kind()) ==
-             RepresentationKind::kAuto &&
+         decode_options(context.invite.options()).representation == RepresentationKind::kAuto &&
          RepresentationChoice::decode_id(state.representation_id()).kind !=
              RepresentationKind::kMatrices;
 }

@@ -62,7 +62,7 @@ struct SearchTuning {
   std::uint64_t min_trace_successor_limit = std::uint64_t{1} << 27;
 
   // An exhaustive search for a solution first probes the bounds after this many keys.
-  std::uint64_t min_probe_work = std::uint64_t{1} << 56;
+  std::uint64_t min_probe_work = 1'000'000;
   // The first bounded search may have tables of this BoundCost::work.
   std::uint64_t initial_table_work = 1'000'000;
 

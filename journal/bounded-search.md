@@ -1,0 +1,60 @@
+# The bounded search in the engine
+
+## Problem
+
+Six of 75 published designs, and any scrambled Fifteen Puzzle, had no answer: `--solution-only` reached depth 30 in 40 s,
+and the optimum is near 50. A single-threaded prototype had shown that a breadth-first search which drops each position whose depth plus
+bound exceeds a limit keeps the canonical solution with two depths. From it come that argument, and its observation that a
+limit L costs about as much as a blind search to depth L − h(start). This entry is about making it a phase of the engine.
+
+## Who decides
+
+| option | assessment |
+| --- | --- |
+| Every member derives the next limit and level from the state. | The level depends on memory, the policy on floating point, and the beam's result would be computed on every member. Not built. |
+| The driver plans in a round of its own, and reports a `Phase`. | Chosen. The phase is already in the history ID, so two drivers may decide differently. It costs two or three rounds per limit, about 1 ms in all. |
+
+The replay planner used to walk back through any step without a snapshot, which would have repeated all earlier limits. It now stops at a step that
+reads nothing. A lookahead of a phase's last step had never been possible, because a phase ended only when it ran out of positions; it is now
+discarded, and a planted bug shows that the tests notice. `spec/bounded_search.pml` models the limits of two sides of a partition. It was
+written after the first draft of the code, and before that was built or run.
+
+## Threads
+
+The engine starts no threads, and the simulator has one. An interface of stages and parts, driven by the rounds, would have made each table
+a state machine. Instead the round has one task per thread: the first runs straight-line code with a `run_parts` callback, and the others
+serve it. One task alone also finishes. The price is that waiting helpers hold their threads during serial stretches.
+
+## The choice of the method
+
+The requirement was at most 1.5 times the exhaustive time, or 0.1 s more, on any design. Only the last option was built.
+
+| option | assessment |
+| --- | --- |
+| Alternate both methods with doubling budgets | Each change restarts the exhaustive search, which alone costs a factor of 2. |
+| One early trial | It cannot afford the tables that trays need: `sliding-step-40g` has h = 11, 25 and 47 at levels 0 to 2. |
+| Change if growth^h is large | Early growth overstates the gain, which the prototype measured as 2 to 4 on Climb 15. It also gambles on unsolvable designs. |
+| Probe beside the steps, and change only with a beam's solution U and (U / (U − h))^p ≥ 64 | Chosen. U shows that the design is solvable, and where the search ends. A poor U only underestimates the gain. |
+
+Solution only, two threads, three alternating runs against 0.4.1, on a loaded machine. Seconds, with the worst run:
+
+| design | 0.4.1 | now | method |
+| --- | ---: | ---: | --- |
+| `tray-3-1-step` | 19.6 (20.0) | 2.7 (4.5) | bounded |
+| `sliding-step-40g` | 9.3 (10.6) | 4.2 (4.2) | bounded |
+| `henderson-7x7` | 12.2 (12.8) | 12.1 (12.2) | exhaustive |
+| `kuroko-dairu` | 1.52 (1.66) | 1.59 (1.60) | exhaustive |
+| `mini-climb-pro` | 1.63 (1.82) | 1.86 (2.10) | exhaustive |
+| `parking-slide-2g` | 0.31 (0.36) | 0.30 (0.30) | exhaustive |
+
+## Wrong guesses
+
+- Beam searches were first capped at 2,048 moves, but still ran on `henderson-7x7`, whose optimum is 11,279: 15.3 s instead of 10.6 s, in single runs.
+  They now stop once the lower bound is half of the cap.
+- A profile of a Fifteen Puzzle had 55% in the bound, so a bounded position was priced at 8 exhaustive ones, and the next search at 3 times the last.
+  Trays cost 3 to 4, and bought tables too early: 1.5 s on `random-tray-6x7-5`, when 0.3 s of search remained. The price is 4, and the next search counts as the last.
+- A search's cost can jump when a limit-dependent table has raised the limit and then outgrows its level. So a search ends once it has cost as much as the next level.
+- The random comparison did not notice omitted successors under an inconsistent bound. A test of the step with a hashed bound does.
+
+Lots had lost their `progress` because labels count a depth many steps after expanding it, and a record without a histogram kept nothing. Depth 0 is now always known, and
+`lower_bound` follows the expanded depth: 21 on the 12×12 course board, when its histogram ends at 4.
