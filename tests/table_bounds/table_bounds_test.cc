@@ -10,9 +10,11 @@
 #include "bound_evaluation.h"
 #include "bound_puzzle.h"
 #include "position_graph.h"
+#include "puzzle/resolver.h"
 #include "search/bounds/additive_bound.h"
 #include "search/bounds/anonymous_bound.h"
 #include "search/bounds/beam_search.h"
+#include "search/bounds/greatest_bound.h"
 #include "tests/move_generation/random_rules.h"
 
 namespace neroli {
@@ -32,6 +34,12 @@ std::unique_ptr<BoundFamily> create_small_additive_family(const Puzzle& puzzle,
                                                           const RuleTable& rules,
                                                           const PositionSpace& space) {
   return create_additive_family(puzzle, rules, space, kSmallEntryLimits);
+}
+
+std::unique_ptr<BoundFamily> create_small_anonymous_family(const Puzzle& puzzle,
+                                                           const RuleTable& rules,
+                                                           const PositionSpace& space) {
+  return create_anonymous_family(puzzle, rules, space, std::array{5e3, 2e4, 1e5, 5e5, 2e6});
 }
 
 void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bounds) {
@@ -112,12 +120,65 @@ TEST_P(TableBoundsTest, AdditiveTablesAreAdmissibleAndConsistent) {
 }
 
 TEST_P(TableBoundsTest, AnonymousTablesAreAdmissibleAndConsistent) {
-  verify_shard([](const Puzzle& puzzle, const RuleTable& rules, const PositionSpace& space) {
-    return create_anonymous_family(puzzle, rules, space, std::array{5e3, 2e4, 1e5, 5e5, 2e6});
-  });
+  verify_shard(create_small_anonymous_family);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TableBoundsTest, testing::Range<std::uint64_t>(0, 6));
+
+TEST(GreatestBoundTest, LastLevelIsTheGreaterOfBothLastLevels) {
+  int mixed_count = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    const Puzzle puzzle = generate_bound_puzzle(seed);
+    const RuleTable rules(puzzle);
+    const std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
+    const auto space = create_position_space(puzzle);
+    auto additive = create_additive_family(puzzle, rules, *space, std::array{1200.0, 4000.0});
+    auto anonymous = create_anonymous_family(puzzle, rules, *space, std::array{5e3, 2e4});
+    if (!graph || !additive || !anonymous) continue;
+    const auto evaluate_last_level = [&](BoundFamily& family) {
+      return evaluate_positions(*space, *family.build_bound(family.get_level_count() - 1, 0, {}),
+                                graph->positions);
+    };
+    const std::vector<MoveBound> first_bounds = evaluate_last_level(*additive);
+    const std::vector<MoveBound> second_bounds = evaluate_last_level(*anonymous);
+    std::vector<MoveBound> expected_bounds;
+    std::ranges::transform(first_bounds, second_bounds, std::back_inserter(expected_bounds),
+                           std::ranges::max);
+    const auto family = combine_families(std::move(additive), std::move(anonymous));
+    EXPECT_EQ(evaluate_last_level(*family), expected_bounds);
+    verify_bounds(*graph,
+                  evaluate_positions(*space, *family->build_bound(0, 0, {}), graph->positions));
+    mixed_count +=
+        static_cast<int>(expected_bounds != first_bounds && expected_bounds != second_bounds);
+  }
+  EXPECT_GT(mixed_count, 10);
+}
+
+// Piece X must follow a winding corridor of about 300 cells, and piece a starts behind it.
+TEST(LongDistanceTest, BoundsSaturateWithoutLosingConsistency) {
+  PuzzleDefinition definition{.metric = Metric::kStep, .goals = {""}};
+  for (int row = 0; row < 17; ++row) {
+    std::string cells(32, row % 2 == 0 ? '.' : '#');
+    cells[row % 4 == 1 ? 31 : 0] = '.';
+    definition.start += (row == 0 ? "aX" + cells.substr(2) : cells) + '\n';
+    definition.goals[0] += std::string(31, '.') + (row == 16 ? "X\n" : ".\n");
+  }
+  Puzzle puzzle = resolve_puzzle(definition).puzzle;
+  // Piece a keeps to two cells, so that a table can track them.
+  std::vector<bool>& is_allowed = puzzle.classes[0].is_cell_allowed;
+  std::fill(is_allowed.begin() + 2, is_allowed.end(), false);
+  const RuleTable rules(puzzle);
+  const auto space = create_position_space(puzzle);
+  const PositionGraph graph = explore_positions(puzzle, rules, kMaxGraphSize).value();
+  ASSERT_GT(graph.goal_distances[0], 254);
+  for (const auto& family : {create_additive_family(puzzle, rules, *space),
+                             create_anonymous_family(puzzle, rules, *space)}) {
+    const auto bounds = evaluate_positions(*space, *family->build_bound(0, 0, {}), graph.positions);
+    EXPECT_EQ(bounds[0], 254);
+    verify_bounds(graph, bounds);
+  }
+}
 
 void verify_solution(const PositionSpace& space, const PositionGraph& graph,
                      const std::vector<Key>& keys) {
@@ -145,14 +206,15 @@ TEST(BeamSearchTest, ReturnsLegalSolutionsAndOptimalOnesIfItDropsNothing) {
     const auto bound = family->build_bound(0, 0, {});
     ASSERT_NE(bound, nullptr);
     const int optimum = graph->goal_distances[0];
-    const std::vector<Key> keys = search_beam(*space, *bound, 16384, 1000, {});
+    const std::vector<Key> keys = search_beam(puzzle, *space, *bound, 16384, 1000, {});
     ASSERT_EQ(keys.size(), optimum == kUnreachableGoal ? 0 : optimum + 1);
-    EXPECT_EQ(search_beam(*space, *bound, 16384, 1000, create_reversed_context()), keys);
+    EXPECT_EQ(search_beam(puzzle, *space, *bound, 16384, 1000, create_reversed_context()), keys);
     if (keys.size() <= 1) continue;
     verify_solution(*space, *graph, keys);
-    EXPECT_THAT(search_beam(*space, *bound, 16384, optimum, {}), testing::SizeIs(optimum + 1));
-    EXPECT_THAT(search_beam(*space, *bound, 16384, optimum - 1, {}), testing::IsEmpty());
-    const std::vector<Key> narrow_keys = search_beam(*space, *bound, 2, 1000, {});
+    EXPECT_THAT(search_beam(puzzle, *space, *bound, 16384, optimum, {}),
+                testing::SizeIs(optimum + 1));
+    EXPECT_THAT(search_beam(puzzle, *space, *bound, 16384, optimum - 1, {}), testing::IsEmpty());
+    const std::vector<Key> narrow_keys = search_beam(puzzle, *space, *bound, 2, 1000, {});
     if (!narrow_keys.empty()) verify_solution(*space, *graph, narrow_keys);
     detour_count += static_cast<int>(narrow_keys.size() > keys.size());
   }

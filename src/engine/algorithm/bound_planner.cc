@@ -262,7 +262,8 @@ class BoundPlanner {
         accountant.charge_bytes(estimate_beam_bytes(space, width, max_move_count));
     accountant.restore_headroom();
     std::vector<KeyWord> keys;
-    for (const Key& key : search_beam(space, *bound_, width, max_move_count, threads_))
+    for (const Key& key :
+         search_beam(context_.puzzle, space, *bound_, width, max_move_count, threads_))
       keys.insert(keys.end(), key.begin(), key.end());
     if (keys.empty()) return;
     const std::vector<Move> moves = build_solution(context_, keys);

@@ -78,9 +78,10 @@ class AnonymousSearch {
     });
     context.run_parts(graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
     for (int depth = 0; add_outside_placements(depth); ++depth) {
+      if (depth + 1 == kMaxDistance) return table_.distances.saturate_distances();
       context.throw_if_stopped();
       std::swap(frontier_, next_frontier_);
-      const auto distance = static_cast<std::uint8_t>(std::min<int>(depth + 1, kMaxDistance));
+      const auto distance = static_cast<std::uint8_t>(depth + 1);
       context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, distance); });
     }
   }

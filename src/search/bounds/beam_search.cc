@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "search/bounds/beam_novelty.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_sorter.h"
 
@@ -51,12 +52,14 @@ class HashSet {
 
 class BeamSearch {
  public:
-  BeamSearch(const PositionSpace& space, const LowerBound& bound, std::size_t width)
+  BeamSearch(const Puzzle& puzzle, const PositionSpace& space, const LowerBound& bound,
+             std::size_t width)
       : space_(space),
         bound_(bound),
         word_count_(space.get_key_word_count()),
         shards_(std::clamp<std::size_t>(width / kMinShardWidth, 1, kMaxShardCount)),
-        shard_width_(width / shards_.size()) {
+        shard_width_(width / shards_.size()),
+        feature_counts_(puzzle, width) {
     for (Shard& shard : shards_) {
       shard.depths.emplace_back();
       shard.successors.resize(shards_.size());
@@ -82,6 +85,7 @@ class BeamSearch {
       run_shards(context, [&](std::size_t index, Worker& worker) {
         select_successors(index, max_move_count - depth - 1, worker);
       });
+      for (const Shard& shard : shards_) feature_counts_.add_features(shard.kept_features);
     }
     return {};
   }
@@ -90,6 +94,7 @@ class BeamSearch {
   struct Shard {
     std::vector<std::vector<KeyWord>> depths;  // The kept keys of each, ascending.
     HashSet kept_hashes;
+    std::vector<FeatureCounts::Feature> kept_features;  // Of the last depth.
     // These two are results of expanding the last depth.
     std::vector<std::vector<KeyWord>> successors;  // By their shard.
     std::vector<KeyWord> goal_keys;
@@ -99,6 +104,7 @@ class BeamSearch {
   struct Worker {
     std::unique_ptr<MoveGenerator> generator;
     std::unique_ptr<BoundEvaluator> evaluator;
+    std::unique_ptr<BatchDecoder> feature_decoder;
     KeySorter sorter;
     KeyBuffer keys;
   };
@@ -111,10 +117,12 @@ class BeamSearch {
     context.run_parts(shards_.size(), [&](std::size_t index) {
       std::unique_lock lock(mutex_);
       if (idle_workers_.empty()) {
-        idle_workers_.push_back(std::make_unique<Worker>(Worker{space_.create_move_generator(),
-                                                                bound_.create_evaluator(),
-                                                                KeySorter(word_count_),
-                                                                {}}));
+        idle_workers_.push_back(
+            std::make_unique<Worker>(Worker{space_.create_move_generator(),
+                                            bound_.create_evaluator(),
+                                            feature_counts_.create_decoder(space_),
+                                            KeySorter(word_count_),
+                                            {}}));
       }
       std::unique_ptr<Worker> worker = std::move(idle_workers_.back());
       idle_workers_.pop_back();
@@ -160,7 +168,7 @@ class BeamSearch {
     return keys.first(size);
   }
 
-  // Adds a depth to a shard: its new successors with the least bounds, and then the least hashes.
+  // Adds a depth to a shard: its new successors with the least sums of bound and penalty.
   void select_successors(std::size_t shard_index, std::uint32_t max_bound, Worker& worker) {
     const std::span<const KeyWord> keys = collect_new_keys(shard_index, worker);
     const auto get_key = [&](std::size_t index) {
@@ -168,12 +176,16 @@ class BeamSearch {
     };
     std::vector<MoveBound> bounds(keys.size() / word_count_);
     worker.evaluator->evaluate_keys(keys, bounds);
+    std::vector<std::uint32_t> hashes(bounds.size());
+    for (std::size_t index = 0; index < hashes.size(); ++index)
+      hashes[index] = (hash_key(get_key(index)) * kHashMultiplier) >> 32;
+    const auto features = feature_counts_.list_features(*worker.feature_decoder, keys, word_count_);
+    const auto penalties = feature_counts_.compute_penalties(features, hashes, shards_.size());
     std::vector<std::pair<std::uint64_t, std::size_t>> candidates;  // Priorities and indices.
     for (std::size_t index = 0; index < bounds.size(); ++index) {
       if (bounds[index] == kInfiniteBound || bounds[index] > max_bound) continue;
-      candidates.emplace_back((std::uint64_t{bounds[index]} << 48) |
-                                  ((hash_key(get_key(index)) * kHashMultiplier) >> 16),
-                              index);
+      const std::uint64_t cost = (bounds[index] * FeatureCounts::kPenaltyScale) + penalties[index];
+      candidates.emplace_back((cost << 32) | hashes[index], index);
     }
     if (candidates.size() > shard_width_) {
       auto ordered = candidates;
@@ -184,7 +196,11 @@ class BeamSearch {
     Shard& shard = shards_[shard_index];
     std::vector<KeyWord>& kept_keys = shard.depths.emplace_back();
     kept_keys.reserve(candidates.size() * word_count_);
+    shard.kept_features.clear();
+    const std::size_t feature_count = feature_counts_.get_features_per_key();
     for (const auto& [priority, index] : candidates) {
+      for (const auto feature : std::span(features).subspan(index * feature_count, feature_count))
+        shard.kept_features.push_back(feature);
       for (const KeyWord word : get_key(index)) kept_keys.push_back(word);
       shard.kept_hashes.insert_hash(hash_key(get_key(index)));
     }
@@ -232,25 +248,29 @@ class BeamSearch {
   std::size_t word_count_;
   std::vector<Shard> shards_;
   std::size_t shard_width_;
+  FeatureCounts feature_counts_;
   std::mutex mutex_;  // Guards idle_workers_.
   std::vector<std::unique_ptr<Worker>> idle_workers_;
 };
 
 }  // namespace
 
-std::vector<Key> search_beam(const PositionSpace& space, const LowerBound& bound, std::size_t width,
+std::vector<Key> search_beam(const Puzzle& puzzle, const PositionSpace& space,
+                             const LowerBound& bound, std::size_t width,
                              std::uint32_t max_move_count, const ParallelContext& context) {
-  return BeamSearch(space, bound, width).find_solution(max_move_count, context);
+  return BeamSearch(puzzle, space, bound, width).find_solution(max_move_count, context);
 }
 
 std::uint64_t estimate_beam_bytes(const PositionSpace& space, std::size_t width,
                                   std::uint32_t max_move_count) {
   const std::uint64_t key_size = space.get_key_word_count() * sizeof(KeyWord);
-  // A HashSet is at least a quarter full. A successor is in up to four arrays and two candidates.
+  // A HashSet is at least a quarter full. A successor is in up to four arrays, and has 96 bytes for
+  // its selection.
   const std::uint64_t depth_size =
       (width * (key_size + (4 * sizeof(std::uint64_t)))) + (kMaxShardCount * 64);
   return (depth_size * (std::uint64_t{max_move_count} + 1)) +
-         (width * space.get_max_move_count() * ((4 * key_size) + 32));
+         (width * space.get_max_move_count() * ((4 * key_size) + 96)) +
+         FeatureCounts::estimate_bytes(width);
 }
 
 }  // namespace neroli

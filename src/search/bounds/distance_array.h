@@ -12,7 +12,8 @@ namespace neroli {
 
 // The goal distance of an abstract position that reaches no goal.
 inline constexpr std::uint8_t kNoDistance = 255;
-// Greater distances are stored as this one, which keeps them admissible and consistent.
+// A table's search ends before this depth, and gives it to all remaining entries. That keeps them
+// admissible and consistent.
 inline constexpr std::uint8_t kMaxDistance = 254;
 
 constexpr MoveBound convert_distance(std::uint8_t distance) {
@@ -34,6 +35,9 @@ class DistanceArray {
   [[nodiscard]] std::span<std::uint8_t> get_bytes() const {
     return {reinterpret_cast<std::uint8_t*>(buffer_.get_words().data()), size_};
   }
+
+  // Gives kMaxDistance to the entries that have no distance.
+  void saturate_distances() const { std::ranges::replace(get_bytes(), kNoDistance, kMaxDistance); }
 
  private:
   KeyBuffer buffer_;

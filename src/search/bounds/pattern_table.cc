@@ -91,17 +91,20 @@ class PatternSearch {
     }
   }
 
-  void search_all_depths(const ParallelContext& context) {
+  // Returns false if it ends at kMaxDistance.
+  bool search_all_depths(const ParallelContext& context) {
     context.run_parts(index_.ranker.get_piece_count(),
                       [&](std::size_t piece_index) { compute_reorderings(piece_index); });
     context.run_parts(graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
     const auto is_empty = [](const auto& ranks) { return ranks.empty(); };
-    for (int depth = 1; !std::ranges::all_of(next_frontier_.ranks_by_part, is_empty); ++depth) {
+    for (std::uint8_t depth = 1; !std::ranges::all_of(next_frontier_.ranks_by_part, is_empty);
+         ++depth) {
+      if (depth == kMaxDistance) return false;
       context.throw_if_stopped();
       std::swap(frontier_, next_frontier_);
-      const auto distance = static_cast<std::uint8_t>(std::min<int>(depth, kMaxDistance));
-      context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, distance); });
+      context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, depth); });
     }
+    return true;
   }
 
  private:
@@ -228,8 +231,8 @@ PatternTable::PatternTable(const AbstractBoard& board, const Pattern& pattern,
       arrangement_ranker_(pattern),
       row_size_(compute_row_size(arrangement_ranker_.get_arrangement_count())),
       distances_(index_->first_nodes.back() * row_size_) {
-  PatternSearch(board, pattern, graph, arrangement_ranker_, distances_.get_bytes())
-      .search_all_depths(context);
+  PatternSearch search(board, pattern, graph, arrangement_ranker_, distances_.get_bytes());
+  if (!search.search_all_depths(context)) distances_.saturate_distances();
 }
 
 void PatternTable::find_entries(std::span<const BatchColumn<Slot>> slots,
