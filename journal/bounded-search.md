@@ -54,6 +54,8 @@ Solution only, two threads, three alternating runs against 0.4.1, on a loaded ma
 - A profile of a Fifteen Puzzle had 55% in the bound, so a bounded position was priced at 8 exhaustive ones, and the next search at 3 times the last.
   Trays cost 3 to 4, and bought tables too early: 1.5 s on `random-tray-6x7-5`, when 0.3 s of search remained. The price is 4, and the next search counts as the last.
 - A search's cost can jump when a limit-dependent table has raised the limit and then outgrows its level. So a search ends once it has cost as much as the next level.
+- Such a table at first went straight to its next level. On small unsolvable lots it refutes every limit, so a forced search climbed all 20 levels, and
+  the simulator's seeds no longer ended. Level 0 now searches in between, and exhausts those lots.
 - The random comparison did not notice omitted successors under an inconsistent bound. A test of the step with a hashed bound does.
 
 Lots had lost their `progress` because labels count a depth many steps after expanding it, and a record without a histogram kept nothing. Depth 0 is now always known, and

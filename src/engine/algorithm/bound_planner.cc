@@ -94,9 +94,7 @@ class BoundPlanner {
     if (progress_.probed_work() > 0)
       earned_work = std::min(earned_work, progress_.probed_work() / 4);
     earned_work += progress_.search_work() + progress_.last_work();
-    // Level 0 would be nearly blind at a limit that other tables have raised so far.
-    const BoundChoice choice = choose_tables(
-        is_too_small ? std::max(earned_work, find_next_level_work().value_or(0)) : earned_work);
+    const BoundChoice choice = choose_tables(earned_work);
     if (choice != loaded || !bound_) return set_next_phase(wire::PHASE_KIND_PLANNING, choice);
     if (!choice.move_limit) search_best_known_solution(earned_work / kBeamDivisor);
     set_next_phase(wire::PHASE_KIND_BOUNDED, choice);
@@ -135,15 +133,16 @@ class BoundPlanner {
       choice.move_limit = plan_.lower_bound();
       load_tables(choice);
     }
-    if (!bound_ && !choice.move_limit) load_tables(choice = {progress_.level()});
+    if (!bound_) load_tables(choice = {progress_.level()});
     if (!bound_ || progress_.is_disabled()) return false;
     if (choice.move_limit) return true;
     search_best_known_solution(work / kBeamDivisor);
     if (progress_.best_known_solution().empty()) return false;
     // A search with limit L has about as many positions as a blind one to depth L - start_bound_.
     const double move_count = progress_.best_known_move_count();
-    return std::pow(move_count / std::max(move_count - start_bound_, 1.0),
-                    estimate_growth_exponent(histogram)) >= kMinGain;
+    const double gain = std::pow(move_count / std::max(move_count - start_bound_, 1.0),
+                                 estimate_growth_exponent(histogram));
+    return gain >= kMinGain * count_positions_per_key();
   }
 
   [[nodiscard]] double estimate_enumeration_work(std::span<const std::uint64_t> histogram) const {
@@ -152,8 +151,13 @@ class BoundPlanner {
         context_.node.memory_accountant.charge_bytes(kEstimateMemoryBytes);
     const std::optional<double> position_count = extrapolate_position_count(
         histogram, count_placements(context_.puzzle, kPlacementStateBudget));
-    return position_count.value_or(INFINITY) * static_cast<double>(state_.phase_work()) /
-           static_cast<double>(count_phase_positions(state_) + 1);
+    return position_count.value_or(INFINITY) / count_positions_per_key();
+  }
+
+  // A key of labels or of weighted positions stands for several positions.
+  [[nodiscard]] double count_positions_per_key() const {
+    return std::max(1.0, static_cast<double>(count_phase_positions(state_)) /
+                             static_cast<double>(state_.phase_work() + 1));
   }
 
   [[nodiscard]] BoundChoice get_phase_tables() const {
