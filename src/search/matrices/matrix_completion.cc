@@ -63,7 +63,8 @@ PanelRecord transpose_sparse_parents(std::span<const PanelRecord> parents,
   for (const PanelRecord& record : parents) matrix.add_panels(record);
   matrix.take_flags();
   transpose_bits<kPrefixSide, true>(matrix);
-  return matrix.encode_side<kSuffixSide>(matrix.scratch.parent_columns);
+  return matrix.encode_panels<true>(matrix.layout.get_end_index(kPrefixSide), matrix.area,
+                                    matrix.scratch.parent_columns);
 }
 
 // Moves the columns of each square of `rows` while they are in the cache. With `keeps_columns`, it
@@ -131,7 +132,8 @@ CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
         unpack_record(payload, scratch.rows, visit.layout.get_end_index(kPrefixSide)));
   }
 
-  CompletedMatrix completed{.rows = matrix.encode_side<kPrefixSide>(scratch.rows)};
+  CompletedMatrix completed{.rows = matrix.encode_panels<false>(
+                                0, visit.layout.get_end_index(kPrefixSide), scratch.rows)};
   if (completed.rows.headers.empty()) return completed;
   completed.position_count = count_positions(completed.rows.words, scratch.rows.words);
   if (visit.tables->goal_masks[0] != 0)
@@ -153,6 +155,14 @@ PanelRecord select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows
   return output.get_record(first);
 }
 
+PanelRecord merge_panels(MatrixLayout layout, std::span<const PanelRecord> records,
+                         MatrixScratch& scratch) {
+  const DenseMatrix matrix(layout, scratch);
+  for (const PanelRecord& record : records) matrix.add_panels(record);
+  matrix.take_flags();
+  return matrix.encode_panels<true>(0, matrix.area, scratch.rows);
+}
+
 void clear_panels(const MatrixVisit& visit, MatrixScratch& scratch) {
   DenseMatrix(visit.layout, scratch).clear_panels();
 }
@@ -167,6 +177,7 @@ namespace neroli {
 HWY_EXPORT(run_completion);
 HWY_EXPORT(select_goal_panels);
 HWY_EXPORT(clear_panels);
+HWY_EXPORT(merge_panels);
 
 CompletedMatrix complete_matrix(MatrixVisit& visit, MatrixScratch& scratch) {
   return HWY_DYNAMIC_DISPATCH(run_completion)(visit, scratch);
@@ -179,6 +190,11 @@ PanelRecord select_goals(const MatrixVisit& visit, const PanelRecord& rows,
 
 void clear_matrix(const MatrixVisit& visit, MatrixScratch& scratch) {
   HWY_DYNAMIC_DISPATCH(clear_panels)(visit, scratch);
+}
+
+PanelRecord merge_records(MatrixLayout layout, std::span<const PanelRecord> records,
+                          MatrixScratch& scratch) {
+  return HWY_DYNAMIC_DISPATCH(merge_panels)(layout, records, scratch);
 }
 
 }  // namespace neroli

@@ -81,4 +81,9 @@ void send_crossings(const MatrixVisit& visit, MatrixScratch& scratch, SuccessorB
 // Leaves zeros in place of the completed matrix.
 void clear_matrix(const MatrixVisit& visit, MatrixScratch& scratch);
 
+// Returns the union of some successors of one matrix, in which no panel repeats. It is valid until
+// the next call of the kernel. Precondition: no matrix is visited.
+PanelRecord merge_records(MatrixLayout layout, std::span<const PanelRecord> records,
+                          MatrixScratch& scratch);
+
 }  // namespace neroli

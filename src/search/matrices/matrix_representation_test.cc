@@ -22,8 +22,9 @@ Puzzle create_tray(const std::string& metric, const std::string& rows) {
 }
 
 std::vector<std::uint64_t> count_first_depths(const Representation& representation,
-                                              const PositionSpace& space, std::size_t depth_count) {
-  const PartitionMap partition_map;
+                                              const PositionSpace& space, std::size_t depth_count,
+                                              const PartitionMap& partition_map = {},
+                                              KeyDigest* row_digest = nullptr) {
   const std::unique_ptr<DepthStepper> stepper = representation.create_stepper(2 << 20);
   RoleRuns runs;
   runs[kCandidateRole] =
@@ -36,6 +37,7 @@ std::vector<std::uint64_t> count_first_depths(const Representation& representati
     assign_input_slices(runs, input);
     StepOutput output = stepper->run_step(input);
     histogram.push_back(output.position_counts.at(0));
+    if (row_digest != nullptr) *row_digest += output.read_digests[kPreviousRole];
     advance_roles(runs, std::move(output.runs));
   }
   return histogram;
@@ -63,6 +65,27 @@ TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
       memory_bytes = 1 << 30;
       hwy::SetSupportedTargetsForTest(0);
     }
+  }
+}
+
+// Successors for the second owner are pruned and merged.
+TEST(MatrixRepresentationTest, RowsHaveOneDigestForAllInstructionSetsAndOwners) {
+  constexpr std::size_t kDepthCount = 12;
+  const Puzzle puzzle = create_tray("slide", "['ABE..', 'CD...', '.....']");
+  const auto space = create_position_space(puzzle);
+  const auto plan = std::make_shared<const MatrixPlan>(
+      puzzle, 0, MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000});
+  const auto compute_row_digest = [&](const PartitionMap& partition_map) {
+    KeyDigest digest;
+    count_first_depths(*create_matrix_representation(plan, space, MemoryAccountant(1 << 30)),
+                       *space, kDepthCount, partition_map, &digest);
+    return digest;
+  };
+  const KeyDigest expected_digest = compute_row_digest({});
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_EQ(compute_row_digest({{0, 1}, {0, 1}}), expected_digest) << hwy::TargetName(target);
+    hwy::SetSupportedTargetsForTest(0);
   }
 }
 

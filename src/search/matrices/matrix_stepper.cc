@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -41,9 +42,15 @@ class MatrixStepper final : public DepthStepper {
     list_band_owners(*input.partition_map);
     Task task(input);
     successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {
-      write_successors(task);
+      // The scratch memory holds the visited matrix.
+      write_successors(task, nullptr);
       drain_excess_output(task);
     });
+    SuccessorBuffer::BatchMerger merger;
+    if (!band_owners_.empty() && !input.intervals.empty()) {
+      merger = std::bind_front(&MatrixStepper::merge_batches, this,
+                               input.partition_map->find_owner(input.intervals.front().first));
+    }
     RoleArray<std::span<const RecordView>> unread_records;
     for (const RunRole role : kMatrixInputRoles) {
       list_record_views(input.slices[role], input.intervals, records_[role]);
@@ -58,10 +65,10 @@ class MatrixStepper final : public DepthStepper {
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
       band = std::move(next_band);
       if (successors_.get_byte_count() >= std::min(kMaxSuccessorBytes, scratch_byte_limit_ / 10))
-        write_successors(task);
+        write_successors(task, merger);
       drain_excess_output(task);
     }
-    write_successors(task);
+    write_successors(task, merger);
     for (RecordWriter* writer : {&task.row_writer, &task.goal_writer}) writer->finish_runs();
     if (task.smallest_goal) task.output.smallest_goal = space_.encode_position(*task.smallest_goal);
     return std::move(task.output);
@@ -247,9 +254,22 @@ class MatrixStepper final : public DepthStepper {
       keep_smallest_position(plan_, visit.matrix, goals, task.smallest_goal);
   }
 
-  void write_successors(Task& task) {
+  // Merging saves a fifth of the bytes. That repays a pass over the matrix only if they are sent.
+  std::optional<PanelRecord> merge_batches(std::uint32_t local_owner, MatrixIndex matrix,
+                                           std::span<const PanelRecord> batches,
+                                           std::size_t panel_count) {
+    constexpr std::size_t kMinPanelCount = 64;
+    constexpr std::size_t kMaxAreaPerPanel = 64;
+    if (panel_count < kMinPanelCount || band_owners_[matrix / kMatricesPerBand] == local_owner)
+      return std::nullopt;
+    const MatrixLayout layout = plan_.find_band(matrix / kMatricesPerBand).get_layout();
+    if (layout.get_end_index(kSuffixSide) > kMaxAreaPerPanel * panel_count) return std::nullopt;
+    return merge_records(layout, batches, scratch_);
+  }
+
+  void write_successors(Task& task, const SuccessorBuffer::BatchMerger& merger) {
     task.output.successor_count += successors_.get_panel_count();
-    task.undrained_bytes += successors_.write_records(task.candidate_writer);
+    task.undrained_bytes += successors_.write_records(task.candidate_writer, merger);
     charge_excess_memory();
   }
 

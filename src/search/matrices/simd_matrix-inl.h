@@ -99,11 +99,14 @@ struct DenseMatrix {
     return list_panels(bits, layout.get_panel_index(side, 0), layout.get_end_index(side), array);
   }
 
-  // Returns the panels of kSide. It flags the nonzero ones of the rows, and clears the columns.
-  template <Side kSide>
-  HWY_NOINLINE PanelRecord encode_side(RecordBuffer& buffer) const {
+  // Returns the panels from `first_index` to `end_index` that have a bit. It clears them with
+  // kClearsPanels, and otherwise flags the nonzero ones.
+  template <bool kClearsPanels>
+  HWY_NOINLINE PanelRecord encode_panels(std::uint32_t first_index, std::uint32_t end_index,
+                                         RecordBuffer& buffer) const {
     const DenseMatrix matrix = *this;
-    const std::span<std::uint32_t> headers = list_side(kSide, buffer.headers);
+    const std::span<std::uint32_t> headers =
+        list_panels(bits, first_index, end_index, buffer.headers);
     const PanelOutput first{headers.data(),
                             buffer.words.reserve_words(headers.size() * kPanelWordCount)};
     PanelOutput output = first;
@@ -113,11 +116,11 @@ struct DenseMatrix {
       LaneBits word_bits = 0;
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
         std::uint32_t* const words = matrix.get_panel(index) + offset;
-        word_bits |= write_words(kSide == kSuffixSide ? take_part(words) : load_part(words), output)
+        word_bits |= write_words(kClearsPanels ? take_part(words) : load_part(words), output)
                      << offset;
       });
       std::memcpy(&header, &word_bits, sizeof(word_bits));
-      if constexpr (kSide == kPrefixSide) matrix.flags[index] = output.word - first_word;
+      if constexpr (!kClearsPanels) matrix.flags[index] = output.word - first_word;
     }
     for (std::uint32_t index = 0; index < headers.size(); index += kPartLaneCount) {
       const Part part = keep_first_words(load_part(&headers[index]), index, headers.size());

@@ -23,15 +23,25 @@ PanelRecord SuccessorBuffer::get_batch(KeyWord key) {
   return get_output(key).get_record(get_output(key - 1));
 }
 
-std::size_t SuccessorBuffer::write_records(RecordWriter& writer) {
+PanelRecord SuccessorBuffer::concatenate_batches() {
+  std::size_t header_count = 0;
+  std::size_t word_count = 0;
+  for (const PanelRecord& batch : matrix_batches_) {
+    append_words(batch.headers, joined_.headers, header_count);
+    append_words(batch.words, joined_.words, word_count);
+  }
+  return {{joined_.headers.get_words(), header_count}, {joined_.words.get_words(), word_count}};
+}
+
+std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BatchMerger& merge_batches) {
   constexpr std::size_t kPrefetchDistance = 4;
   constexpr std::size_t kPrefetchedLineCount = 6;
   const std::span<const KeyWord> keys = sorter_.sort_unique_keys(batch_keys_);
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < keys.size();) {
     const MatrixIndex matrix = keys[index] >> 32;
-    std::size_t header_count = 0;
-    std::size_t word_count = 0;
+    std::size_t panel_count = 0;
+    matrix_batches_.clear();
     for (; index < keys.size() && keys[index] >> 32 == matrix; ++index) {
       const PanelRecord next =
           get_batch(keys[std::min(index + kPrefetchDistance, keys.size() - 1)]);
@@ -39,14 +49,12 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer) {
         __builtin_prefetch(next.headers.data() + (line / 3 * kPanelWordCount));
         __builtin_prefetch(next.words.data() + (line * kPanelWordCount));
       }
-      const PanelRecord batch = get_batch(keys[index]);
-      append_words(batch.headers, joined_.headers, header_count);
-      append_words(batch.words, joined_.words, word_count);
+      panel_count += matrix_batches_.emplace_back(get_batch(keys[index])).headers.size();
     }
-    const std::string_view payload = pack_record(
-        matrix,
-        {{joined_.headers.get_words(), header_count}, {joined_.words.get_words(), word_count}},
-        payload_);
+    const std::optional<PanelRecord> merged =
+        merge_batches ? merge_batches(matrix, matrix_batches_, panel_count) : std::nullopt;
+    const std::string_view payload =
+        pack_record(matrix, merged ? *merged : concatenate_batches(), payload_);
     writer.append_record(matrix / kMatricesPerBand, payload);
     byte_count += payload.size();
   }

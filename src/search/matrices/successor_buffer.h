@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -53,9 +55,14 @@ class SuccessorBuffer {
            (batch_keys_.capacity() * (sizeof(BatchEnd) + (2 * sizeof(KeyWord))));
   }
 
+  // Returns the union of a matrix's batches, which have `panel_count` panels, or std::nullopt if
+  // they are to be concatenated.
+  using BatchMerger = std::function<std::optional<PanelRecord>(
+      MatrixIndex matrix, std::span<const PanelRecord> batches, std::size_t panel_count)>;
+
   // Writes one record per matrix, finishes the writer's runs and empties the buffer. Returns the
-  // size of the payloads.
-  std::size_t write_records(RecordWriter& writer);
+  // size of the payloads. `merge_batches` can be empty.
+  std::size_t write_records(RecordWriter& writer, const BatchMerger& merge_batches);
 
  private:
   // A batch starts where the one before it ends. Batch 0 is empty.
@@ -65,11 +72,13 @@ class SuccessorBuffer {
   };
 
   PanelRecord get_batch(KeyWord key);
+  PanelRecord concatenate_batches();
 
   std::vector<BatchEnd> batch_ends_{BatchEnd{}};
   std::vector<KeyWord> batch_keys_;  // A batch's matrix * 2^32, plus its index.
   KeySorter sorter_{1};
   RecordBuffer panels_;
+  std::vector<PanelRecord> matrix_batches_;  // Those of one matrix.
   RecordBuffer joined_;
   WordArray payload_;
   std::size_t max_word_count_ = SIZE_MAX;
