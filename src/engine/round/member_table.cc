@@ -25,13 +25,6 @@ bool has_matrices(const wire::SearchState& state) {
          RepresentationKind::kMatrices;
 }
 
-// A key's worth of packed matrices takes longer than a key of the other representations.
-std::uint64_t get_min_task_key_count(const wire::SearchState& state, const SearchTuning& tuning) {
-  constexpr std::uint64_t kMatrixKeyCost = 5;
-  return has_matrices(state) ? 1 + (tuning.min_task_key_count / kMatrixKeyCost)
-                             : tuning.min_task_key_count;
-}
-
 // No task reads the goal runs, so a missing one would otherwise go unnoticed.
 void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
   for (const auto& run : runs[kGoalRole]) {
@@ -114,10 +107,20 @@ std::uint64_t MemberTable::get_task_key_count() const {
   return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_key(), node.tuning);
 }
 
+// A key's worth of packed matrices takes longer than a key of the other representations. In a thin
+// depth, each matrix has few keys, and its visit takes most of the time.
+std::uint64_t MemberTable::get_min_task_key_count() const {
+  constexpr std::uint64_t kMatrixKeyCost = 5;
+  constexpr std::uint64_t kMatrixVisitCost = 200;
+  const std::uint64_t key_count = context_->node.tuning.min_task_key_count;
+  if (!has_matrices(state_)) return key_count;
+  const std::uint64_t keys_per_record =
+      compute_total_load(state_.expected_digests()) / kLoadPerKey / (expanded_record_count_ + 1);
+  return 1 + (key_count / (kMatrixKeyCost + (kMatrixVisitCost / (keys_per_record + 1))));
+}
+
 bool MemberTable::is_single_task_round() const {
-  const NodeResources& node = context_->node;
-  const std::uint64_t max_key_count =
-      std::min(2 * get_min_task_key_count(state_, node.tuning), get_task_key_count());
+  const std::uint64_t max_key_count = std::min(2 * get_min_task_key_count(), get_task_key_count());
   const bool is_step =
       state_.action() == wire::ROUND_ACTION_STEP || state_.action() == wire::ROUND_ACTION_START;
   return is_step && !may_build_bound() && !state_.saves_snapshot() && !state_.is_replay() &&
@@ -255,8 +258,18 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   constexpr std::uint64_t kLargeTaskFactor = 3;
   const bool has_large_tasks = has_matrices(state_) && partition_plan_.grid.get_width() == 1 &&
                                context_->node.run_store->is_mostly_free();
+  std::uint64_t max_load =
+      get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1);
+  // The first step of matrices mostly builds tables, whose cost the load does not predict.
+  constexpr std::uint64_t kFirstTasksPerThread = 16;
+  const std::size_t thread_count = context_->node.memory.thread_count;
+  if (has_matrices(state_) && expanded_record_count_ == 0 && !state_.is_replay() &&
+      thread_count > 1) {
+    max_load = std::min(max_load, std::max(load_ / thread_count / kFirstTasksPerThread,
+                                           get_min_task_key_count() * kLoadPerKey));
+  }
   add_step_tasks(plan, runs, subtract_intervals(open_intervals, lookahead.list_intervals()),
-                 get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1));
+                 max_load);
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
     plan.tasks.emplace_back(std::move(task));
   }
@@ -344,9 +357,9 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
   std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
   if (!is_single_task_round() && (node.memory.thread_count > 1 || load > max_load)) {
     const std::uint64_t part_count = load / max_load + 6 * node.memory.thread_count;
-    interval_lists = divide_intervals(
-        LoadProfile(weighted_runs, count_samples(part_count)), intervals, node.memory.thread_count,
-        get_min_task_key_count(state_, node.tuning) * kLoadPerKey, max_load);
+    interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
+                                      intervals, node.memory.thread_count,
+                                      get_min_task_key_count() * kLoadPerKey, max_load);
   }
   for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
     plan.tasks.emplace_back(std::move(task));
@@ -494,6 +507,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
   release_replaced_tables(earlier_tables);
   if (!reads_input(state_.action())) runs_ = {};
   if (summary.written_digests_size() > 0) {
+    expanded_record_count_ = get_sum(summary.counters(), kExpandedRecordCounter);
     state_.set_bytes_per_member(
         estimate_bytes_per_member(summary, partition_plan_.input_width, state_.table_load() > 0));
   }

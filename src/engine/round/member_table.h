@@ -69,6 +69,7 @@ class MemberTable final : public RoundTable {
   // Precondition: `plan` has no tasks, so that these get all threads.
   void plan_bound_tasks(RoundPlan& plan) const;
   [[nodiscard]] std::uint64_t get_task_key_count() const;
+  [[nodiscard]] std::uint64_t get_min_task_key_count() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
   // Returns the number of machines that the search can spread to.
   [[nodiscard]] std::size_t get_machine_count() const;
@@ -107,6 +108,7 @@ class MemberTable final : public RoundTable {
   std::optional<StepResults> cached_results_;
   std::shared_ptr<const LoadProfile> table_loads_;
   IntervalSet unprepared_intervals_{PrefixInterval{}};
+  std::uint64_t expanded_record_count_ = 0;  // By all members, in the last round.
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.
