@@ -42,9 +42,11 @@ TEST(SearchLogTest, ListsOnlyTheTraceEntriesOfOneHistory) {
 TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
   constexpr std::size_t kRunCount = 64;
   TestRunStore store;
-  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   NodeResources node;
   node.memory.log_queue_bytes = 8;  // Each run becomes a part.
+  node.run_store =
+      std::make_shared<RunStore>(*store.file_system, MemoryAccountant(), RunStore::Limits());
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   const auto log = std::make_shared<SearchLog>(
       simulator.get_environment(0), node, std::string(64, 'a'), std::make_shared<JobCounters>());
   LogEntry snapshot;
