@@ -35,6 +35,11 @@ constexpr double kMinFullJobWork = 1e12;
 // The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
 constexpr double kMinGain = 64;
 
+// The threads that a probe counts on: for most tables, and for the work that is mostly serial.
+constexpr std::size_t kTableThreadCount = 4;
+constexpr std::size_t kNarrowThreadCount = 2;
+
+constexpr std::uint64_t kBeamWidthPerThread = 1024;
 constexpr std::uint64_t kMinBeamWidth = 16;
 constexpr std::uint64_t kMinBeamMoveCount = 256;
 constexpr std::uint64_t kMaxBeamMoveCount = 2048;
@@ -120,12 +125,12 @@ class BoundPlanner {
   bool predict_bounded_gain() {
     const std::vector<std::uint64_t> histogram = list_exhaustive_counts(state_);
     if (is_full_job(state_) && estimate_enumeration_work(histogram) < kMinFullJobWork) return false;
-    // Only the driver works on a probe, and not all of it runs in parallel.
-    constexpr std::size_t kUsefulThreadCount = 8;
-    const std::uint64_t work = state_.phase_work() / (is_full_job(state_) ? 2 : 1) /
-                               std::max(state_.width(), 1U) /
-                               std::max<std::size_t>(threads_.thread_count / kUsefulThreadCount, 1);
-    BoundChoice choice = choose_tables(work / kProbeTableDivisor);
+    // The other members wait for the probe, and so do the threads that its tables cannot use.
+    const std::uint64_t work =
+        state_.phase_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
+    const bool depends_on_limit = catalog_.choose_tables(1, 0).move_limit.has_value();
+    BoundChoice choice = choose_tables(limit_work(
+        work / kProbeTableDivisor, depends_on_limit ? kNarrowThreadCount : kTableThreadCount));
     load_tables(choice);
     // A level's cost includes all limits that it can refute.
     while (bound_ && choice.move_limit && *choice.move_limit < plan_.lower_bound() &&
@@ -143,6 +148,12 @@ class BoundPlanner {
     const double gain = std::pow(move_count / std::max(move_count - start_bound_, 1.0),
                                  estimate_growth_exponent(histogram));
     return gain >= kMinGain * count_positions_per_key();
+  }
+
+  // Returns what `useful_thread_count` threads do in the time in which all threads do `work`.
+  [[nodiscard]] std::uint64_t limit_work(std::uint64_t work,
+                                         std::size_t useful_thread_count) const {
+    return work * std::min(useful_thread_count, threads_.thread_count) / threads_.thread_count;
   }
 
   [[nodiscard]] double estimate_enumeration_work(std::span<const std::uint64_t> histogram) const {
@@ -254,8 +265,11 @@ class BoundPlanner {
         has_solution ? progress_.best_known_move_count() - 1
                      : std::clamp(4 * plan_.lower_bound(), kMinBeamMoveCount, kMaxBeamMoveCount));
     const PositionSpace& space = *context_.space;
-    std::uint64_t width =
-        std::bit_floor(max_work / (max_move_count + 1) / (state_.neighbor_count() + 2) / 2);
+    const std::uint64_t parallel_width =
+        max_work / (max_move_count + 1) / (state_.neighbor_count() + 2) / 2;
+    // A beam uses one thread per kBeamWidthPerThread, so a wider one takes no longer.
+    std::uint64_t width = limit_work(parallel_width, kNarrowThreadCount);
+    width = std::bit_floor(width >= kBeamWidthPerThread ? parallel_width : width);
     while (width > 0 &&
            estimate_beam_bytes(space, width, max_move_count) > get_capacity_bytes() / 4)
       width /= 2;
