@@ -12,6 +12,7 @@
 #include "search/local/role_runs.h"
 #include "search/matrices/matrix_choice.h"
 #include "search/positions/position_representation.h"
+#include "tests/support/workloads.h"
 
 namespace neroli {
 
@@ -86,6 +87,22 @@ TEST(MatrixRepresentationTest, RowsHaveOneDigestForAllInstructionSetsAndOwners) 
     hwy::SetSupportedTargetsForTest(target);
     EXPECT_EQ(compute_row_digest({{0, 1}, {0, 1}}), expected_digest) << hwy::TargetName(target);
     hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TEST(MatrixRepresentationTest, DesignsOfTrillionsOfPlacementsStartLikePositions) {
+  constexpr std::size_t kDepthCount = 5;
+  for (const Puzzle& puzzle : {read_workload("large/stairwell-piece"),
+                               create_tray("step", "['ABCD', 'EFGH', 'IJ.K', 'LMNO']")}) {
+    const auto space = create_position_space(puzzle);
+    const auto plan = choose_matrix_plan(puzzle, get_matrix_plan_limits(1 << 30));
+    ASSERT_GT(plan->graph.count_words(), 1e12);
+    for (BandIndex band = 0; band < plan->band_count; ++band)
+      ASSERT_LT(plan->find_band(band).get_layout().get_end_index(kSuffixSide), 1 << 16)
+          << "band=" << band;
+    EXPECT_EQ(count_first_depths(*create_matrix_representation(plan, space, MemoryAccountant()),
+                                 *space, kDepthCount),
+              count_first_depths(*create_position_representation(space), *space, kDepthCount));
   }
 }
 
