@@ -25,6 +25,20 @@ positions with its feature. Moves of the solution at width 16,384, one run each:
 Each took about 1 s on Transeuropa and under 0.5 s on the others, on four threads. Shark and the random trays were optimal with every option. The penalties cost 1.5 to 2 times the time per position.
 The parameters were chosen on these designs, and neighboring values differ by chance, so expect less on others.
 
+## Weak bounds
+
+The engine's beams are narrow, and with the second level of tables they found nothing on Transeuropa, whose start has a bound of 2 or 3. Its moves with the first and the second level:
+
+| weight of the bound | width 512 | 1,024 | 2,048 | 4,096 |
+| ---: | --- | --- | --- | --- |
+| 2 | none, none | none, 116 | none, 240 | 109, 528 |
+| 1 | | 180, none | 163, none | 73, 170 |
+| 1/2 | none, none | 245, 122 | 63, 159 | 49, 58 |
+| 1/4 | none, 498 | none, none | 83, 113 | 50, 51 |
+| 1/256 | 101, 437 | none, 102 | 117, 88 | 50, 53 |
+
+**Wrong guess:** that any admissible bound guides a beam. The weight is now h² / 256 for a start's bound h, and at most 1. The first table precedes this change.
+
 ## What failed
 
 - At width 2,000, no option was reliable: Transeuropa had 74 to 469 moves or none, and Winter 113 to 496 or none.

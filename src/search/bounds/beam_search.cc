@@ -65,6 +65,11 @@ class BeamSearch {
       shard.successors.resize(shards_.size());
     }
     const Key start = space.get_start_key();
+    MoveBound start_bound = 0;
+    bound.create_evaluator()->evaluate_keys(start, {&start_bound, 1});
+    // A bound of only a few moves misleads more than it guides, so the penalties outweigh it.
+    bound_weight_ =
+        std::clamp(std::uint32_t{start_bound} * start_bound, 1U, FeatureCounts::kPenaltyScale);
     Shard& shard = shards_[find_shard(start)];
     shard.depths[0] = start;
     shard.kept_hashes.insert_hash(hash_key(start));
@@ -184,7 +189,7 @@ class BeamSearch {
     std::vector<std::pair<std::uint64_t, std::size_t>> candidates;  // Priorities and indices.
     for (std::size_t index = 0; index < bounds.size(); ++index) {
       if (bounds[index] == kInfiniteBound || bounds[index] > max_bound) continue;
-      const std::uint64_t cost = (bounds[index] * FeatureCounts::kPenaltyScale) + penalties[index];
+      const std::uint64_t cost = (bounds[index] * bound_weight_) + penalties[index];
       candidates.emplace_back((cost << 32) | hashes[index], index);
     }
     if (candidates.size() > shard_width_) {
@@ -249,7 +254,8 @@ class BeamSearch {
   std::vector<Shard> shards_;
   std::size_t shard_width_;
   FeatureCounts feature_counts_;
-  std::mutex mutex_;  // Guards idle_workers_.
+  std::uint32_t bound_weight_ = 0;  // The cost of one move of a bound, in units of a penalty.
+  std::mutex mutex_;                // Guards idle_workers_.
   std::vector<std::unique_ptr<Worker>> idle_workers_;
 };
 
