@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -77,10 +78,9 @@ struct LotCoverage {
   int unsolvable_count = 0;
 };
 
-void verify_lot(std::uint64_t seed, LotCoverage& coverage) {
+void verify_lot(Puzzle puzzle, std::uint64_t seed, LotCoverage& coverage) {
   SCOPED_TRACE(testing::Message() << "seed=" << seed);
   std::mt19937_64 random(~seed);
-  Puzzle puzzle = seed % 16 == 0 ? generate_random_lot(seed) : generate_goal_lot(seed);
   const RuleTable rules =
       random() % 8 == 0 ? draw_random_rules(puzzle, false, random) : RuleTable(puzzle);
   std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxLotPositionCount);
@@ -120,14 +120,29 @@ class IntervalBoundShardTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(IntervalBoundShardTest, RefutesEachLimitBelowTheOptimumAndKeepsAllOptimalSolutions) {
   LotCoverage coverage;
-  for (std::uint64_t index = 0; index < kLotsPerShard; ++index)
-    ASSERT_NO_FATAL_FAILURE(verify_lot((GetParam() * kLotsPerShard) + index, coverage));
+  for (std::uint64_t index = 0; index < kLotsPerShard; ++index) {
+    const std::uint64_t seed = (GetParam() * kLotsPerShard) + index;
+    const Puzzle puzzle = seed % 16 == 0 ? generate_random_lot(seed) : generate_goal_lot(seed);
+    ASSERT_NO_FATAL_FAILURE(verify_lot(puzzle, seed, coverage));
+  }
   EXPECT_GT(coverage.solved_count, 250);
   EXPECT_GT(coverage.long_solution_count, 50);
   EXPECT_GT(coverage.unsolvable_count, 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IntervalBoundShardTest, testing::Range<std::uint64_t>(0, 5));
+
+// Its lanes are too long for the lane encoding, so the decoder lists the cars by cell.
+TEST(IntervalBoundTest, DistinguishesIdenticalCarsInLongColumns) {
+  std::string rows;
+  for (int row = 0; row < 8; ++row) rows += "....\n";
+  const Puzzle puzzle = parse_toml_puzzle("kind = 'parking'\nstart = '''\n" + rows +
+                                          "..B.\nXXBC\n...C\n....\n" + rows + "'''")
+                            .puzzle;
+  LotCoverage coverage;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) verify_lot(puzzle, seed, coverage);
+  EXPECT_GT(coverage.solved_count, 5);
+}
 
 TEST(IntervalBoundTest, RejectsStopsAndPiecesThatLeaveTheirLanes) {
   const Puzzle lot = parse_toml_puzzle("kind = 'parking'\nstart = 'XX..'").puzzle;
