@@ -1,8 +1,17 @@
 # Denser matrices
 
 Bit matrices took 13 to 18 bytes per position of the widest depth: two depths of rows, the columns, the candidates and
-the tables. The targets were 6 bytes and 0.8 of the CPU time of 0.4.0. **Memory nearly halved, and tiles are several
-times as fast. Trays missed both targets.**
+the tables. The targets were 6 bytes and 0.8 of the CPU time of 0.4.0. **Memory fell to half or less, and tiles are
+several times as fast. Trays missed the time, and only the largest one reached the memory.**
+
+| design, 2 or 3 threads | bytes before | after | CPU time |
+| --- | --: | --: | --- |
+| `sliding-step-40g` | 15.8 (the prototype's figure) | 5.9 | 8.4 ns per position; not paired |
+| `large-10-3-step` | 17.2 | 7.0 | 0.98 of 0.4.0 |
+| `tiles-2x7-44g` | about 16 (32 threads) | 4.5 | 2.8 ns per position; not paired |
+| `sliding-piece-150m`, 1 thread | 73 | 45 | 0.99 of 0.4.0 |
+
+These include the smaller tables, and for the trays the changes of [step-memory.md](step-memory.md).
 
 The machine was a Zen 5 with all its hardware threads busy, where single runs vary by 40%. Two builds therefore ran
 at the same time on one core; the same build then agrees within 0.5%. A prototype had shown that rows alone, without
@@ -16,7 +25,7 @@ schedule did not, because a product for another owner cannot be deferred.
 | Rows only, without zero bytes; digests computed at the visit | `tray-2-1-step`, over 0.4.0 | 1.06 | 334 to 244 |
 | CRC32C instead of XXH3, whose build has only SSE2 | `large-10-3-step`, share of the profile | 4.8% to 3.0% | |
 | Transposition without shuffles across 128-bit blocks | `tray-2-1-step` | 1.01 | |
-| Sort the batches of successors, and write 1 MiB of them instead of 4 | the same | 1.00 | 3 per thread less |
+| Sort the batches of successors, and write 1 MiB of them instead of 4 | the same | 1.00 | |
 | Move a square's columns at once; find lines by vector; fewer scalar instructions per panel | the same | 0.95 | |
 | Huge pages for the visited matrix | `large-10-3-step`, first eighth | 0.99 | |
 | Unpack without a copy; append in pieces | `tray-2-1-step` | 0.99 | |
@@ -55,7 +64,7 @@ The third transposition and the codec cost about what the other changes gain. Ha
 faster loops. Most promising, and untried: mark the inner moves that commute with all crossings of their line, and give
 the positions that they reach neither a product nor a move on the other side. I estimate 12%, and a third of the candidates.
 
-Of the 9.2 bytes of `large-10-3-step`, the rows take 2.3 and the candidates 0.9. Candidates of the `piece` metric take up to
+In `large-10-3-step`, the rows take 2.3 bytes and the candidates 0.9. Candidates of the `piece` metric take up to
 1.9. The rest is tables, running tasks and the allocator's free pages: see [step-memory.md](step-memory.md).
 
 ## Failures
@@ -65,7 +74,7 @@ Of the 9.2 bytes of `large-10-3-step`, the rows take 2.3 and the candidates 0.9.
 | Merging local successors too | 5 to 6% more time, 3% less memory |
 | All products pick rows, which saves a transposition | 1.05 under `step`, 1.23 under `piece` |
 | Scratch arrays in their own mappings, resident only once written | 3% less memory with 16 threads, and 3% more time in one run |
-| Huge pages for all scratch arrays | 0.97, but 20 MiB more per thread |
+| Huge pages for all scratch arrays | 0.97, but 22 MiB more with one thread |
 | Bands of a quarter of the area | 1.00, and 6% more memory |
 | Prefetching the targets of inner moves | 1.00 |
 | No prefetch queue | 1.04 |
