@@ -23,15 +23,15 @@ bool insert_minimal_set(std::vector<CellSet>& cell_sets, CellSet cells) {
 }
 
 // The cells that the pieces of all classes but one can cover. A gate makes it less than the board.
-struct Region {
+struct CoveredRegion {
   std::size_t excluded_class = 0;
   CellSet cells = 0;
   int max_empty_count = 0;
 };
 
 // Returns the regions that lack some cell.
-std::vector<Region> list_regions(const Puzzle& puzzle, const ItemBoard& board) {
-  std::vector<Region> regions;
+std::vector<CoveredRegion> list_regions(const Puzzle& puzzle, const ItemBoard& board) {
+  std::vector<CoveredRegion> regions;
   for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
     CellSet cells = 0;
     for (const Item& item : board.get_items()) {
@@ -46,26 +46,26 @@ std::vector<Region> list_regions(const Puzzle& puzzle, const ItemBoard& board) {
 }
 
 // Returns false only if no position has the piece `source` alone on `swept_cells`.
-bool can_sweep_cells(const ItemBoard& board, std::span<const Region> regions, const Item& source,
-                     CellSet swept_cells) {
+bool can_sweep_cells(const ItemBoard& board, std::span<const CoveredRegion> regions,
+                     const Item& source, CellSet swept_cells) {
   const CellSet empty_cells = swept_cells ^ source.cells;
   return count_cells(empty_cells) <= board.get_empty_count() &&
-         std::ranges::all_of(regions, [&](const Region& region) {
+         std::ranges::all_of(regions, [&](const CoveredRegion& region) {
            return count_cells(empty_cells & region.cells) <= region.max_empty_count;
          });
 }
 
 // Returns the cells on which another piece can obstruct one of `class_index`.
 CellSet find_shared_cells(const Puzzle& puzzle, const ItemBoard& board,
-                          std::span<const Region> regions, std::size_t class_index) {
-  const auto region = std::ranges::find(regions, class_index, &Region::excluded_class);
+                          std::span<const CoveredRegion> regions, std::size_t class_index) {
+  const auto region = std::ranges::find(regions, class_index, &CoveredRegion::excluded_class);
   return region != regions.end() && puzzle.classes[class_index].pieces.size() == 1
              ? region->cells
              : board.get_all_cells();
 }
 
 std::vector<ItemMove> list_item_moves(const Puzzle& puzzle, const ItemBoard& board,
-                                      std::span<const Region> regions, ItemIndex source,
+                                      std::span<const CoveredRegion> regions, ItemIndex source,
                                       std::size_t max_path_count) {
   struct Path {
     ItemIndex end = 0;
@@ -135,7 +135,7 @@ std::vector<Word> list_goal_words(const Puzzle& puzzle, const ItemBoard& board, 
 
 ItemRules::ItemRules(const Puzzle& puzzle, const ItemBoard& board, std::size_t max_move_count)
     : moves(board.get_items().size()) {
-  const std::vector<Region> regions = list_regions(puzzle, board);
+  const std::vector<CoveredRegion> regions = list_regions(puzzle, board);
   for (ItemIndex source = 0; source != moves.size(); ++source) {
     moves[source] = list_item_moves(puzzle, board, regions, source,
                                     max_move_count - std::min(move_count, max_move_count));
