@@ -61,3 +61,12 @@ Bytes spilled in the simulator, on 4 nodes, with this and the preceding change:
 | After | 123,403 | 68,176 | 43,274 | 19,165 | 391 | 0 |
 
 A wipe under heavy spilling repeats 81% of that scenario's search, before and after: its simulated file thread is saturated, and the log falls behind.
+
+On two real nodes with `--memory 2GiB`, `large-9-4-piece` spilled 1.06 instead of 4.96 GB, in the same 47 s (one run each, with a free page cache).
+
+## Result
+
+With the halved tables and bands, `large-9-4-piece` on 4 threads takes 5.1 bytes per position of its widest depth under `solve`, and 5.6 under
+`bench/run`, which ended before its first snapshot. On 32 threads, both large designs took 8.1 to 8.2 before the tables were halved, and were not measured again.
+Scratch memory, arenas and running tasks are 2.5 to 3.5 of those bytes. A snapshot can still add up to 3.7 while it waits for the disk, and
+a member with ample memory keeps 2.7 more.
