@@ -64,3 +64,4 @@ Positions at the limit 41, on a 4×5 board with 19 tiles:
 ## Results
 
 With `--method bounded`, tables included: Korf's 1, 9, 17, 82 and 88 in 0.11, 0.08, 0.36, 0.40 and 0.56 s.
+With `auto`, under a load of 122 on the 32 threads: 0.2 to 1.5 s, and the 24-puzzles 38 and 25 in 21 s each, or 43 and 59 CPU seconds.

@@ -38,6 +38,7 @@ The engine's beams are narrow, and with the second level of tables they found no
 | 1/256 | 101, 437 | none, 102 | 117, 88 | 50, 53 |
 
 **Wrong guess:** that any admissible bound guides a beam. The weight is now h² / 256 for a start's bound h, and at most 1. The first table precedes this change.
+In the engine, 120 s of `--method bounded` then gave the interval 21 to 44 instead of 21 to 62. Under `auto` the beams stay narrow: 14 to 206 after 40 s.
 
 ## What failed
 
