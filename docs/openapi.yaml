@@ -819,7 +819,7 @@ components:
         elapsed_seconds: {type: number, format: double}
         positions_expanded: {type: integer, format: int64}
         representation: {type: string, enum: [positions, matrices, labels]}
-        method: {type: string, enum: [exhaustive, bounded], description: The search that proved the solution.}
+        method: {type: string, enum: [exhaustive, bounded], description: The search that proved the solution. Results of release 0.4.1 and earlier lack it.}
         records_expanded: {type: integer, format: int64}
         successors_generated: {type: integer, format: int64}
         successors_sent: {type: integer, format: int64}

@@ -64,7 +64,6 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
   Json object{{"elapsed_seconds", elapsed_seconds},
               {"positions_expanded", statistics.positions_expanded},
               {"representation", get_representation_name(statistics.representation)},
-              {"method", get_method_name(statistics.method)},
               {"records_expanded", statistics.records_expanded},
               {"successors_generated", statistics.successors_generated},
               {"successors_sent", statistics.successors_sent},
@@ -75,6 +74,8 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
               {"checkpoint_bytes_sent", statistics.checkpoint_bytes_sent},
               {"spilled_bytes", statistics.spilled_bytes},
               {"load_imbalance", statistics.load_imbalance}};
+  if (statistics.method != SearchMethod::kAuto)
+    object["method"] = get_method_name(statistics.method);
   if (detail == JobDetail::kFull) {
     Json& timeline = object["timeline"] = Json::array();
     for (const DepthTiming& timing : statistics.timeline) timeline.push_back(encode_timing(timing));

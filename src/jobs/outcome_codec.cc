@@ -50,7 +50,8 @@ DepthTiming decode_timing(const stored::DepthTiming& encoded) {
 void encode_statistics(const SearchStatistics& value, stored::Statistics& encoded) {
   NEROLI_STATISTICS_FIELDS(NEROLI_ENCODE_FIELD);
   encoded.set_representation(static_cast<std::uint32_t>(value.representation));
-  encoded.set_is_bounded(value.method == SearchMethod::kBounded);
+  if (value.method != SearchMethod::kAuto)
+    encoded.set_is_bounded(value.method == SearchMethod::kBounded);
   for (const DepthTiming& timing : value.timeline) encode_timing(timing, *encoded.add_timeline());
 }
 
@@ -63,6 +64,7 @@ SearchStatistics decode_statistics(const stored::Statistics& encoded) {
     value.records_expanded = value.positions_expanded;
   }
   if (encoded.is_bounded()) value.method = SearchMethod::kBounded;
+  if (!encoded.has_is_bounded()) value.method = SearchMethod::kAuto;
   for (const auto& timing : encoded.timeline()) value.timeline.push_back(decode_timing(timing));
   return value;
 }

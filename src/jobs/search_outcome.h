@@ -41,7 +41,8 @@ struct SearchStatistics {
   std::uint64_t peak_node_memory_bytes = 0;
   double load_imbalance = 1;          // Busiest node's positions over the mean, weighted by work.
   std::vector<DepthTiming> timeline;  // Only depths that ran on several nodes; at most 1,000.
-  SearchMethod method = SearchMethod::kExhaustive;  // The one that has proven the solution.
+  // The one that has proven the solution, or kAuto if the record does not name it.
+  SearchMethod method = SearchMethod::kExhaustive;
 };
 
 struct SearchOutcome {
