@@ -75,9 +75,10 @@ Each limit costs 2 to 3 times the last. On 30 lots of 8×8 and 9×9, the solutio
 
 ## Cost estimates
 
-A unit of the refiner's work takes 45 to 100 ns. Where lane labels win, the probes add 10 to 30%, and 40 to 50% in one noisy run on an unsolvable 9×9 lot.
+A unit of the refiner's work takes 45 to 100 ns. Where lane labels win, the probes mostly add up to 30%.
+The worst case is an unsolvable 9×9 lot: 0.32 to 0.40 s became 0.53 to 0.63 s on an overloaded machine, with 30% more CPU time. The refiner had 5% of the samples there, and the beam search with the goal pieces' bound at least 9%.
 On larger lots a position of the exhaustive search takes 150 ns or more, and the probes came too late: a 10×10 lot took 19 s, against 0.2 s with `--method bounded`.
-The estimate is now divided by the square of (cars × moves of the start / 600), from 1 to 6, which gives 2.0 s there. No large lot on which lane labels win was measured with it.
+The estimate is now divided by the square of (cars × moves of the start / 600), from 0.6 to 6, which gives 2.0 s there. An unsolvable 11×11 lot took 8.6 s with the probes, and 9.3 s without.
 
 ## What remains
 

@@ -51,7 +51,7 @@ BoundCost get_refiner_budget(std::uint32_t level) {
 std::uint64_t estimate_position_percent(const Puzzle& puzzle) {
   const Position start = get_start_position(puzzle);
   const std::uint64_t size = start.size() * ScalarGenerator(puzzle).list_successors(start).size();
-  return std::clamp<std::uint64_t>(size * size / 3600, 100, 600);
+  return std::clamp<std::uint64_t>(size * size / 3600, 60, 600);
 }
 
 class IntervalFamily final : public BoundFamily {
