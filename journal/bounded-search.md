@@ -47,8 +47,17 @@ Solution only, two threads, three alternating runs against 0.4.1, on a loaded ma
 | `mini-climb-pro` | 1.63 (1.82) | 1.86 (2.10) | exhaustive |
 | `parking-slide-2g` | 0.31 (0.36) | 0.30 (0.30) | exhaustive |
 
+That table precedes the lots' tables, the diverse beam and the last change below. After them, on three threads and in single runs,
+`mini-climb-pro` took 1.22 times as long as with `--method exhaustive`. On one thread, the worst ratio among the published and untuned designs that
+take under 5 s was 1.41, or 0.07 s.
+
+Without an option, on three threads of an overloaded machine: Korf's 1 and 88 in 0.7 and 1.4 s, Shark in 2.2 s, the course board in 1.5 s, and the
+random trays 5 and 7 in 1.9 and 5.0 s. 20,000 random puzzles equaled the reference in the simulator, half of them with restarts.
+
 ## Wrong guesses
 
+- A probe's share was first a share of the CPU time. A beam below 2,048 positions is serial, and the step waits for it, so its share of the elapsed time would grow with the
+  threads. The probes now count on two or four threads. This follows from reading; nothing was measured on more than three.
 - Beam searches were first capped at 2,048 moves, but still ran on `henderson-7x7`, whose optimum is 11,279: 15.3 s instead of 10.6 s, in single runs.
   They now stop once the lower bound is half of the cap.
 - A profile of a Fifteen Puzzle had 55% in the bound, so a bounded position was priced at 8 exhaustive ones, and the next search at 3 times the last.
