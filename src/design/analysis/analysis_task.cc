@@ -41,6 +41,7 @@ AnalysisTask::AnalysisTask(const Environment& environment, AdmissionQueue& queue
                            const JobRank& rank, std::string canonical_puzzle, PuzzleResult result,
                            Callbacks callbacks)
     : environment_(environment),
+      queue_(queue),
       claim_(queue, rank),
       canonical_puzzle_(std::move(canonical_puzzle)),
       result_(std::move(result)),
@@ -92,8 +93,10 @@ void AnalysisTask::finish_slice() {
     if (must_pause) return enter_phase(claim_.get_demand().phase);
     // With solution_only, the result has no position count.
     const bool has_count = result_.reachable_positions > 0;
-    if (claim_.is_granted() || (has_count && ++slice_count_ < kMaxSmallSliceCount))
-      return submit_slice();
+    // Without a claim, its memory could exceed the headroom, and make an exclusive analysis fail.
+    const bool is_small = has_count && ++slice_count_ < kMaxSmallSliceCount &&
+                          queue_.count_granted(JobPhase::kExclusiveAnalysis) == 0;
+    if (claim_.is_granted() || is_small) return submit_slice();
     return enter_phase(has_count ? JobPhase::kGrownAnalysis : JobPhase::kAnalysis);
   }
   // The callback can destroy this object, or keep it for long.

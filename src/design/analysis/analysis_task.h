@@ -28,7 +28,7 @@ class AnalysisTask {
     std::function<void(const std::function<void()>&)> run_slice = [](const auto& work) { work(); };
   };
 
-  // `environment` must outlive the task.
+  // `environment` and `queue` must outlive the task.
   AnalysisTask(const Environment& environment, AdmissionQueue& queue, const JobRank& rank,
                std::string canonical_puzzle, PuzzleResult result, Callbacks callbacks);
   AnalysisTask(const AnalysisTask&) = delete;
@@ -48,6 +48,7 @@ class AnalysisTask {
   void finish_slice();
 
   const Environment& environment_;
+  const AdmissionQueue& queue_;
   AdmissionClaim claim_;  // Released while the analysis is small.
   std::string canonical_puzzle_;
   PuzzleResult result_;

@@ -73,6 +73,33 @@ TEST_F(AnalysisTaskTest, RunsAloneIfOtherAnalysesUseItsMemory) {
   EXPECT_THAT(finish_tasks(), ElementsAre("", "", "", "", ""));
 }
 
+TEST_F(AnalysisTaskTest, ExclusiveTaskCompletesAlthoughLaterSmallOnesGrow) {
+  set_capacity(24 << 20, 3 << 20);
+  MemoryReservation tables = environment.memory_accountant.charge_bytes(24 << 20);
+  add_task(0, kSmallCount);
+  ASSERT_TRUE(run_until([&] { return is_exclusive(); }));
+  tables = {};
+  for (const int index : {1, 2}) add_task(index, kSmallCount);
+  EXPECT_THAT(finish_tasks(), ElementsAre("", "", ""));
+}
+
+TEST_F(AnalysisTaskTest, FailsIfItLacksMemoryAlone) {
+  set_capacity(1 << 20);
+  for (int index = 0; index < 2; ++index) add_task(index, kSmallCount);
+  const auto names_memory = ::testing::HasSubstr("raise --memory");
+  EXPECT_THAT(finish_tasks(), ElementsAre(names_memory, names_memory));
+}
+
+TEST_F(AnalysisTaskTest, YieldsToAnExclusiveTaskWhenItBecomesLarge) {
+  AdmissionClaim exclusive_analysis(*queue, {});
+  exclusive_analysis.request_grant(
+      {JobPhase::kExclusiveAnalysis, environment.memory_accountant.get_capacity_bytes()}, [] {});
+  add_task(1, 0);
+  ASSERT_TRUE(run_until([&] { return claim_count > 0; }));
+  simulator.run_for(std::chrono::minutes(1));
+  EXPECT_TRUE(tasks.at(1).is_waiting());
+}
+
 TEST_F(AnalysisTaskTest, WaitsForASearchOfAHigherRankAndPausesOneOfALowerRank) {
   set_capacity(24 << 20);
   MemoryReservation tables = environment.memory_accountant.charge_bytes(24 << 20);
