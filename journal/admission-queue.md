@@ -35,3 +35,19 @@ back. Nine known issues had the form "A holds what B needs, whatever their prior
 | Peak of a 64 MiB node that receives 12 searches of matrices | about 70 MiB | 55 MiB |
 | A high-priority analysis beside a low-priority search | waits for the search | completes |
 | A one-move puzzle with a huge forecast behind 60 large jobs | queued after 10 s | completes |
+
+## Independent check
+
+The seeds of the simulator have unlimited memory and never pause a claim, so `AdmissionFaultTest` draws small nodes, priorities, representations,
+analyses, stops and crashes. In 502 seeds, one ended at the stop below; in the others, no result was wrong, and no job or claim was left. In 101 of them, which stop one node at a time, no job counted a recovery.
+
+- **Fixed.** A small analysis ran ten slices without a claim, also beside an exclusive one. With 20 MiB and a headroom of 2.9 MiB, an analysis completed alone and
+  failed beside one later small one. The queue's commit had removed the test of that case. A small analysis now claims after its first slice while an exclusive
+  one is granted. Making it claim before that slice would put every tiny analysis behind one that takes minutes. Our first reproductions passed: with equal
+  progress, the small analyses meet the limit first, and free their memory.
+- **Open, from reading.** Waiting searches may declare a sixth of the capacity, and the headroom is an eighth. The rest is missing from an exclusive analysis.
+- **Open.** One stop handed about 20 jobs to the only other node, and took 69 s. One stop of all nodes never ended by itself: an analysis that lacked memory had
+  just moved to a stopping node, which probably awaited it. We first suspected a parked search that kept its share, but no claim was waiting.
+- **Three retuned tests showed no fault of the system.** At depth 80, a single node had finished its trace before its files were zeroed. The snapshots after a fallback
+  are 31 depths apart, and the power loss came within one depth of one. A fourth recovery after three power losses was a torn entry. These tests now
+  trigger by progress, and again cover the trace and the power loss.

@@ -370,7 +370,10 @@ TEST(PlannedStopTest, JobThatStartsDuringAHandoverIsHandedOver) {
 
 TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
   std::size_t started_job_count = 0;
-  for (Duration delay = 0ms; delay < 2s; delay += 250ms) {
+  // The arrivals cover the whole stop, however long it takes.
+  bool has_stopped = false;
+  for (Duration delay = 0ms; !has_stopped; delay += 125ms) {
+    ASSERT_LT(delay, 60s);
     RunningJob job(create_long_job_scenario(3, 1), 5);
     Simulator& simulator = job.simulator;
     std::size_t depth = 0;  // Of the last job, when the node stops.
@@ -379,7 +382,8 @@ TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
       simulator.run_for(500ms);
       job.submit_job(0, {.max_positions = 100'000});
       simulator.run_for(delay);
-      if (!simulator.is_running(0)) return;
+      has_stopped = !simulator.is_running(0);
+      if (has_stopped) return;
       std::optional<std::string> last_id;
       job.cluster.get_service(0).submit_jobs(
           {{"", get_large_job_puzzle().canonical_puzzle, "", {.max_positions = 200'000}}}, SIZE_MAX,

@@ -244,16 +244,23 @@ TEST(RecoveryTest, UnwrittenCheckpointWithAnUnreadableSpilledRunIsRemoved) {
 }
 
 TEST(RecoveryTest, JobSurvivesIfOnlyTheExistingFilesAreCorrupt) {
-  for (const std::size_t node_count : {1, 2, 3}) {
-    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
-    Scenario scenario = create_long_job_scenario(node_count, 1);
-    scenario.tuning.solo_snapshot_interval = 1ms;
-    RunningJob job(scenario, 70);  // The trace of the solution has not begun to read them.
-    for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-      for (const auto& name : job.simulator.get_environment(node_id).file_system->list_files())
-        job.simulator.get_disk(node_id).zero_file(name);
+  const std::size_t goal_depth = get_large_job_puzzle().result.optimal_moves.value();
+  for (const std::size_t depth : {goal_depth - 11, goal_depth - 1}) {
+    for (const std::size_t node_count : {1, 2, 3}) {
+      SCOPED_TRACE(testing::Message() << "depth=" << depth << " node_count=" << node_count);
+      Scenario scenario = create_long_job_scenario(node_count, 1);
+      scenario.tuning.solo_snapshot_interval = 1ms;
+      RunningJob job(scenario, depth);
+      // A single node runs several depths in one task, and reads no file after its trace.
+      const bool can_have_traced =
+          node_count == 1 &&
+          job.wait_for_depth(0, 0).progress.value().depth_histogram.size() > goal_depth;
+      for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+        for (const auto& name : job.simulator.get_environment(node_id).file_system->list_files())
+          job.simulator.get_disk(node_id).zero_file(name);
+      }
+      EXPECT_GE(job.verify_result(0).recoveries, can_have_traced ? 0 : 1);
     }
-    EXPECT_GT(job.verify_result(0).recoveries, 0);
   }
 }
 
@@ -452,14 +459,22 @@ TEST(RecoveryTest, StaysExactIfEachTotalPowerLossDestroysAllPositionFiles) {
   EXPECT_LE(statistics.recoveries, 3);
 }
 
-TEST(RecoveryTest, CountsARecoveryForEachCrashOfAllNodes) {
-  RunningJob job(create_long_job_scenario(3, 1));
-  for (int loss_count = 0; loss_count < 3; ++loss_count) {
-    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.crash_node(node_id);
-    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
-    job.wait_for_depth(0, kFaultDepth + (20 * (loss_count + 1)));
+TEST(RecoveryTest, CountsARecoveryForEachCrashOrPowerLossOfAllNodes) {
+  for (const bool is_power_loss : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_power_loss=" << is_power_loss);
+    RunningJob job(create_long_job_scenario(3, 1));
+    for (int loss_count = 0; loss_count < 3; ++loss_count) {
+      for (NodeId node_id = 0; node_id < 3; ++node_id)
+        is_power_loss ? job.simulator.power_off_node(node_id) : job.simulator.crash_node(node_id);
+      for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
+      job.wait_for_depth(0, kFaultDepth + (20 * (loss_count + 1)));
+    }
+    const std::uint64_t recovery_count = job.verify_result(0).recoveries;
+    // A power loss can tear an unsynced entry, which ends the attempt that reads it.
+    const std::uint64_t torn_count =
+        is_power_loss ? job.count_probes("engine.recover_from_corruption") : 0;
+    EXPECT_EQ(recovery_count, 3 + torn_count);
   }
-  EXPECT_EQ(job.verify_result(0).recoveries, 3);
 }
 
 // Each faulty node loses 60% of its links to the healthy ones, in one direction.

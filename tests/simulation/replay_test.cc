@@ -264,17 +264,22 @@ TEST(ReplayTest, FallbackToPositionsCountsAsARecovery) {
 }
 
 TEST(ReplayTest, FallbackToPositionsSurvivesATotalPowerLoss) {
-  RunningJob job(create_fallback_scenario());
-  ASSERT_TRUE(job.simulator.run_until(
-      [&] { return job.count_probes("engine.fall_back_to_positions") > 0; }, 1h));
-  job.simulator.run_for(1s);
-  job.wait_for_depth(0, 30);
-  job.simulator.run_for(25s);  // Slow writes stretch snapshot_interval, and precede the sync.
-  restart_all_nodes(job);
-  EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 30);
-  job.verify_result(0);
-  EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);
-  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  // The slow writes of this scenario space the snapshots by about 31 depths.
+  constexpr std::size_t kMaxLostDepthCount = 35;
+  for (const std::size_t depth : {45, 55, 65}) {
+    SCOPED_TRACE(testing::Message() << "depth=" << depth);
+    RunningJob job(create_fallback_scenario());
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] { return job.count_probes("engine.fall_back_to_positions") > 0; }, 1h));
+    job.simulator.run_for(1s);
+    job.wait_for_depth(0, depth);
+    restart_all_nodes(job);
+    EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(),
+              depth - kMaxLostDepthCount);
+    job.verify_result(0);
+    EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  }
 }
 
 TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {
