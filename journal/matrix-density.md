@@ -18,6 +18,10 @@ at the same time on one core; the same build then agrees within 0.5%. A prototyp
 their zero bytes, take a third of the memory. Its record and its idea of transposing the parents carried over; its
 schedule did not, because a product for another owner cannot be deferred.
 
+On an idle machine with 32 threads, `tiles-2x7-44g` took 15.5 to 17.0 s and 8.3 to 8.4 GiB in three runs, where 44 s and
+27 GiB were known from another day. That misses the factor of 4 and the 8 GiB. It used 400 to 450 s of CPU time, against 120 s
+with 2 threads on the other machine; I have not profiled why. `sliding-step-40g` did not finish there in the 29 s that my timeout left it.
+
 ## Changes that stayed
 
 | change | design | time | peak MiB |
