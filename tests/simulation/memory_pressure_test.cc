@@ -10,13 +10,13 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr NodeId kNodeCount = 4;
+constexpr NodeId kMemberCount = 4;
 constexpr std::size_t kEarlyDepth = 20;
 // A member's input and output of the widest step exceed it, and either alone does not.
 constexpr std::uint64_t kTightMemoryBytes = 15'000;
 
 Scenario create_scenario(std::optional<std::uint64_t> run_memory_bytes) {
-  Scenario scenario = create_long_job_scenario(kNodeCount, 1);
+  Scenario scenario = create_long_job_scenario(kMemberCount, 1);
   scenario.tuning.run_memory_bytes = run_memory_bytes;
   return scenario;
 }
@@ -74,7 +74,7 @@ TEST_P(MemoryPressureTest, SearchEndsAlthoughEachEvictionIsFollowedByAWipe) {
   NodeId wipe_count = 0;
   for (; wipe_count < kMaxWipeCount && wait_for_probe(job, "engine.evict_kept_snapshot");
        ++wipe_count) {
-    wipe_node(job, 1 + (wipe_count % (kNodeCount - 1)));
+    wipe_node(job, 1 + (wipe_count % (kMemberCount - 1)));
     job.simulator.run_for(1s);
   }
   EXPECT_GT(wipe_count, 0);
