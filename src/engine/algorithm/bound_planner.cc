@@ -125,6 +125,11 @@ class BoundPlanner {
   bool predict_bounded_gain() {
     const std::vector<std::uint64_t> histogram = list_exhaustive_counts(state_);
     if (is_full_job(state_) && estimate_enumeration_work(histogram) < kMinFullJobWork) return false;
+    // The level can be that of a driver with more memory.
+    if (!is_within_limits(catalog_.estimate_cost(progress_.level()))) {
+      progress_.clear_level();
+      progress_.clear_next_level();
+    }
     // The other members wait for the probe, and so do the threads that its tables cannot use.
     const std::uint64_t work =
         state_.phase_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
