@@ -12,6 +12,7 @@ describes the current release.
 | [Bit matrices](bit-matrices.md) | How does a matrix apply the moves of both halves, and what does it gain? |
 | [Matrix choice](matrix-choice.md) | When does a search convert to bit matrices? |
 | [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
+| [Matrix bands](matrix-bands.md), [matrix density](matrix-density.md) | How do bit matrices hold trillions of positions, and why are they not faster? |
 | [Rule table](rule-table.md) | Where is a move defined? |
 | [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
 | [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |
@@ -32,8 +33,20 @@ describes the current release.
 | [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
+| [Step life](step-life.md) | How will steps overlap, free their input and survive a failure? |
+| [Step memory](step-memory.md), [idle threads](idle-threads.md) | Where do the memory and the time of a large search go? |
+| [Admission queue](admission-queue.md) | Which phase of which job runs next? |
+| [Slowdown against 0.4.0](slowdown-against-0.4.0.md) | What did the fixes of 0.4.1 cost, and what came back? |
 | [Job overhead](job-overhead.md) | What does a small job pay beside its search? |
 | [Memory and task limits](memory-and-task-limits.md), [replies](reply-memory.md), [requests](request-memory.md) | How does `--memory` hold? |
+
+## Proving an optimum
+
+| entry | question |
+| --- | --- |
+| [Bounded search](bounded-search.md) | When does a job leave the exhaustive search? |
+| [Additive tables](additive-tables.md), [anonymous cells](anonymous-cells.md), [lane intervals](lane-intervals.md) | Which lower bounds suit tiles, trays and lots? |
+| [Beam search](beam-search.md) | How is a good solution found without a proof? |
 
 ## Failures
 
@@ -41,6 +54,7 @@ describes the current release.
 | --- | --- |
 | [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md) | What is saved during a search, and at what cost? |
 | [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
+| [Recovery policy](recovery-policy.md) | Does a job run, move, wait or fail? |
 | [Peer health](peer-health.md) | When is a silent node dead? |
 | [Promise check](promise-check-0.4.0.md) | Do recorded histories under faults keep the promises? |
 | [Replay](replay.md) | How does a failure cost only what it lost? |

@@ -58,9 +58,10 @@ const formatTimeLeft = (seconds) => (seconds > 0 ? formatDuration(Math.ceil(seco
 
 export function listResultFigures(job) {
   const { result, hardest_start: hardestStart } = job;
+  const lowerBound = job.proven_solution ? 0 : job.lower_bound;
   return [
     ["Optimal moves", formatOptimalMoves(job)],
-    ["Lower bound", job.lower_bound ? `at least ${formatMoveCount(job.lower_bound)}` : undefined],
+    ["Lower bound", lowerBound ? `at least ${formatMoveCount(lowerBound)}` : undefined],
     [
       "Best known solution",
       formatOptional(
