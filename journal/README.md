@@ -92,5 +92,6 @@ its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts o
 
 | entry | content |
 | --- | --- |
+| [0.4.1](figures-0.4.1.md) | Its cost against 0.4.0 |
 | 0.4.0 on [a cluster](figures-0.4.0-cluster.md) | Targets, predictions and misses |
 | 0.3.0 on [one machine](figures-0.3.0-one-machine.md) and on [a cluster](figures-0.3.0-cluster.md) | Times, targets, misses, and comparisons with other solvers |
