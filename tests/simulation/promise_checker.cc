@@ -67,13 +67,19 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   const std::string& source_id = reply.reused_job_id.empty() ? job.id : reply.reused_job_id;
   const std::uint64_t maximum = job.puzzle->result.reachable_positions *
                                 (cluster.second_search_job_ids.contains(source_id) ? 2 : 1) *
-                                (statistics.recoveries + 1);
+                                (statistics.recoveries + 1) *
+                                // An abandoned bounded search costs less than the exhaustive one.
+                                (cluster.has_bounded_searches ? 2 : 1);
   // check_random_bounded_search counts the limits of a single job.
-  cluster.expect_true(
-      statistics.positions_expanded >= minimum &&
-          (cluster.has_bounded_searches || statistics.positions_expanded <= maximum),
-      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
-      job.submission.name, statistics.positions_expanded, minimum, statistics.recoveries);
+  // A bounded search never proves "unsolvable", so an exhaustive one can have followed it.
+  const bool is_bounded = statistics.method == SearchMethod::kBounded ||
+                          (cluster.has_bounded_searches && job.puzzle->result.solvable == false) ||
+                          job.submission.options.method == SearchMethod::kBounded;
+  cluster.expect_true(statistics.positions_expanded >= minimum &&
+                          (is_bounded || statistics.positions_expanded <= maximum),
+                      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
+                      job.submission.name, statistics.positions_expanded, minimum,
+                      statistics.recoveries);
   cluster.expect_true(!is_fault_free || statistics.recoveries == 0,
                       "expansions: {} has recoveries={} without a fault", job.submission.name,
                       statistics.recoveries);
