@@ -529,6 +529,7 @@ components:
                  no_result, too_large, wrong_cluster, queue_full, unavailable,
                  insufficient_memory, internal]
         message: {type: string}
+        required_memory_bytes: {type: integer, format: int64, description: The memory that the node could not free. A smaller request can succeed.}
         key: {type: string, description: The puzzle key that has the error.}
         row: {type: integer, description: The grid row. The first is 1.}
         column: {type: integer, description: The grid column. The first is 1.}

@@ -48,6 +48,7 @@ unsigned ApiError::get_status() const { return get_kind(code_).status; }
 
 nlohmann::ordered_json ApiError::encode_json() const {
   nlohmann::ordered_json object{{"code", get_kind(code_).name}, {"message", what()}};
+  if (required_memory_bytes_ != 0) object["required_memory_bytes"] = required_memory_bytes_;
   if (!diagnostic_.key.empty()) object["key"] = diagnostic_.key;
   if (diagnostic_.row) object["row"] = *diagnostic_.row;
   if (diagnostic_.column) object["column"] = *diagnostic_.column;

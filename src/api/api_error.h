@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
@@ -30,6 +31,9 @@ enum class ErrorCode : std::uint8_t {
 class ApiError : public std::runtime_error {
  public:
   ApiError(ErrorCode code, const std::string& message) : runtime_error(message), code_(code) {}
+  // A lack of memory: a smaller request can succeed.
+  ApiError(ErrorCode code, const std::string& message, std::size_t required_memory_bytes)
+      : runtime_error(message), code_(code), required_memory_bytes_(required_memory_bytes) {}
   explicit ApiError(Diagnostic diagnostic);
   explicit ApiError(const HttpError& error);
 
@@ -41,6 +45,7 @@ class ApiError : public std::runtime_error {
  private:
   ErrorCode code_;
   Diagnostic diagnostic_;
+  std::size_t required_memory_bytes_ = 0;
 };
 
 // Bad input becomes a 400 error, and any unexpected exception a logged 500 error.

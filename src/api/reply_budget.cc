@@ -19,7 +19,8 @@ ApiError create_memory_error(const MemoryAccountant& accountant, std::size_t byt
   const bool is_permanent = byte_count > accountant.get_capacity_bytes();
   return {is_permanent ? ErrorCode::kInsufficientMemory : ErrorCode::kUnavailable,
           fmt::format("this node cannot free {} MiB for the request; {}, or raise its --memory",
-                      1 + (byte_count >> 20), is_permanent ? "use a larger node" : "retry")};
+                      1 + (byte_count >> 20), is_permanent ? "use a larger node" : "retry"),
+          byte_count};
 }
 
 }  // namespace

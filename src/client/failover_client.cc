@@ -23,8 +23,6 @@ constexpr milliseconds kMaxBackoff{1'000};
 // Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
-// A temporary lack of memory has no error code of its own, nor has any in release 0.4.0.
-constexpr std::string_view kMemoryErrorPrefix = "this node cannot free ";
 // Replaces kDefaultMinProgressBytes once a pass has found no node that is fast enough for that.
 constexpr std::size_t kSlowLinkMinProgressBytes = std::size_t{4} << 10;
 
@@ -83,7 +81,7 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
             (message || 2 * ++bad_request_count > attempts_per_pass)) {
           throw BadRequestError(last_failure);
         }
-        if (is_splittable && last_failure.starts_with(kMemoryErrorPrefix)) {
+        if (is_splittable && body.contains("/error/required_memory_bytes"_json_pointer)) {
           switch_node();
           throw BadRequestError(last_failure);
         }

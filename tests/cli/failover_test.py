@@ -223,8 +223,8 @@ class FailoverTest(MockClusterCase):
         self.assertEqual(self.requests[1][2], {"ids": ["bb"]})
 
     def test_batch_that_is_refused_whole_is_split(self):
-        message = "this node cannot free 25 MiB for the request; retry, or raise its --memory"
-        memory_error = {"error": {"code": "unavailable", "message": message}}
+        error = {"code": "unavailable", "message": "scripted", "required_memory_bytes": 25 << 20}
+        memory_error = {"error": error}
         for refusal in (create_batch_reply(429, 429), (413, ERROR), (503, memory_error)):
             self.requests.clear()
             self.replies = [refusal, create_batch_reply(202), create_batch_reply(202)]
