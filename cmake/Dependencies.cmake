@@ -19,6 +19,8 @@ if(NEROLI_STATIC_LIBRARIES)
   set(Protobuf_USE_STATIC_LIBS ON)
   find_library(SQLite3_LIBRARY libsqlite3.a REQUIRED)
   find_library(ZSTD_LIBRARY libzstd.a REQUIRED)
+  # Case folding needs none of the 30 MB of libicudata.
+  find_library(ICU_UC_LIBRARY libicuuc.a REQUIRED)
 
   # These have no archive either, but their headers hold the whole source. Compiling fmt and spdlog
   # once, instead of in every file, shortens the build by a third.
@@ -38,6 +40,7 @@ find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_library(ZSTD_LIBRARY zstd REQUIRED)
+find_library(ICU_UC_LIBRARY icuuc REQUIRED)
 
 if(NEROLI_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -7,9 +7,9 @@ install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 # The notices that the linked libraries' licenses require (docs/third-party.md).
-foreach(package libcli11-dev libcsv-dev libfmt-dev libhwy-dev libisal-dev libjs-chart.js
-                libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-                libzstd-dev nlohmann-json3-dev)
+foreach(package libcli11-dev libcsv-dev libfmt-dev libhwy-dev libicu-dev libisal-dev
+                libjs-chart.js libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev
+                libxxhash-dev libzstd-dev nlohmann-json3-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses
           RENAME ${package})
 endforeach()

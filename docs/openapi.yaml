@@ -85,11 +85,21 @@ paths:
         - {name: tag, in: query, description: Only jobs with this tag., schema: {type: string}}
         - name: name
           in: query
-          description: Only jobs whose name contains this text. ASCII letters match in either case.
+          description: Only jobs whose name contains this text, in either case.
           schema: {type: string}
         - name: state
           in: query
           description: Only jobs in one of these states, separated by commas.
+          schema: {type: string}
+        - name: since
+          in: query
+          description: >-
+            Only jobs submitted on or after this date or time: `2025-03-31`, `2025-03-31T18:00` or
+            `2025-03-31T18:00:30.250+02:00`. Without an offset, it is in UTC.
+          schema: {type: string}
+        - name: until
+          in: query
+          description: Like `since`, but up to the end of that day, minute, second or fraction.
           schema: {type: string}
         - name: sort
           in: query
@@ -677,6 +687,8 @@ components:
         kind: {type: string, enum: [sliding, parking]}
         metric: {$ref: "#/components/schemas/Metric"}
         max_positions: {type: integer, format: int64}
+        start: {type: string, description: The start grid. Absent if it exceeds 4 KiB.}
+        force: {type: boolean, description: Present if it was requested.}
         hardest_start_requested: {type: boolean}
         representation: {type: string, description: Only if the submission forced one.}
         method: {type: string, description: Only if the submission forced one.}

@@ -1,6 +1,7 @@
 #include "api/job_json.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
@@ -96,6 +97,14 @@ void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution
   object["card_notation"] = Json::array();
 }
 
+// Omits a grid of long labels, which can exceed the memory that a reply reserves for the record.
+void add_start_grid(const Puzzle& puzzle, Json& object) {
+  constexpr std::size_t kMaxStartGridBytes = 4096;
+  std::string grid = fmt::format(
+      "{}\n", fmt::join(format_position_rows(puzzle, get_start_position(puzzle)), "\n"));
+  if (grid.size() <= kMaxStartGridBytes) object["start"] = std::move(grid);
+}
+
 void add_solution_bounds(const SearchProgress& progress, Json& object) {
   if (progress.lower_bound) object["lower_bound"] = *progress.lower_bound;
   if (!progress.best_known_solution) return;
@@ -154,6 +163,8 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
   }
   object["kind"] = get_kind_name(puzzle.kind);
   object["metric"] = get_metric_name(puzzle.metric);
+  add_start_grid(puzzle, object);
+  if (job.options.force) object["force"] = true;
   if (job.options.max_positions != 0) object["max_positions"] = job.options.max_positions;
   if (job.options.analyze) object["analyze"] = true;
   if (job.options.find_hardest_start) object["hardest_start_requested"] = true;

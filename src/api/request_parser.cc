@@ -10,6 +10,7 @@
 #include <span>
 #include <utility>
 
+#include "api/time_range.h"
 #include "base/count.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
@@ -90,6 +91,13 @@ double parse_seconds(const Parameters& values, const std::string& name) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
   if (error == std::errc() && end == text.end() && seconds >= 0) return seconds;
   reject_request(fmt::format("`{}` must be a non-negative number, not {}", name, quote_text(text)));
+}
+
+TimeRange parse_date(const Parameters& values, const std::string& name) {
+  if (const std::optional<TimeRange> range = parse_time_range(values.at(name))) return *range;
+  reject_request(
+      fmt::format("`{}` must be a date such as 2025-03-31 or 2025-03-31T18:00+02:00, not {}", name,
+                  quote_text(values.at(name))));
 }
 
 // Returns the index of `text` in `choices`.
@@ -407,7 +415,13 @@ std::size_t estimate_parse_bytes(std::string_view body) {
 
 JobQuery parse_job_query(const HttpRequest& request) {
   Parameters values = request.query;
-  JobQuery query{.tag = values["tag"], .name_part = convert_to_lowercase(values["name"])};
+  JobQuery query{.tag = values["tag"], .name_part = fold_case(values["name"])};
+  if (!values["since"].empty())
+    query.min_submitted_at_us = parse_date(values, "since").first.time_since_epoch().count();
+  if (!values["until"].empty())
+    query.max_submitted_at_us = parse_date(values, "until").last.time_since_epoch().count();
+  if (query.min_submitted_at_us > query.max_submitted_at_us)
+    reject_request("`since` is later than `until`");
   for (const std::string_view state : split_fields(values["state"], ",")) {
     query.states.set(parse_choice("state", kJobStateNames, state));
   }

@@ -44,7 +44,7 @@ std::vector<Route> list_job_routes() {
       {"GET",
        "/v1/jobs",
        serve_job_list,
-       {"tag", "name", "state", "sort", "order", "limit", "cursor"}},
+       {"tag", "name", "state", "since", "until", "sort", "order", "limit", "cursor"}},
       {"GET", "/v1/jobs/{id}", serve_job, {"wait"}},
       {"POST", "/v1/jobs/{id}/cancel", serve_job_cancellation, {}, kIgnoredBodySize},
       {"GET", "/v1/jobs/{id}/puzzle", serve_job_puzzle},

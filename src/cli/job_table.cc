@@ -17,6 +17,8 @@ namespace {
 using client::Json;
 
 constexpr std::size_t kJobIdWidth = 64;
+constexpr std::size_t kStartBoardWidth = 41;  // Of a 6x6 lot.
+constexpr std::string_view kStartBoardPointer = "/start";
 constexpr std::string_view kHardestBoardPointer = "/hardest_start/start";
 constexpr std::string_view kComponentIdPointer = "/analysis/component_id";
 
@@ -25,7 +27,7 @@ struct CsvColumn {
   std::string_view json_pointer;
 };
 
-// The column duplicate_of follows these.
+// Programs can read columns by index, so add new ones at the end.
 constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"name", "/name"},
     {"source", "/source"},
@@ -45,6 +47,9 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"hardest_start", kHardestBoardPointer},
     {"component_id", kComponentIdPointer},
     {"removable_pieces", "/analysis/removable_pieces"},
+    {"duplicate_of", ""},  // No field of the job.
+    {"submitted_at", "/submitted_at"},
+    {"start", kStartBoardPointer},
 });
 
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
@@ -55,9 +60,10 @@ std::string get_cell(const Json& job, std::string_view json_pointer) {
   if (value.is_array()) {
     return fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), " "));
   }
-  if (json_pointer == kHardestBoardPointer) {
-    // Without its masks, the board is another puzzle.
-    if (job.at("hardest_start").contains("allowed")) return "";
+  // Without its masks, the board is another puzzle.
+  if (json_pointer == kHardestBoardPointer && job.at("hardest_start").contains("allowed"))
+    return "";
+  if (json_pointer == kHardestBoardPointer || json_pointer == kStartBoardPointer) {
     return fmt::to_string(fmt::join(split_fields(value.get_ref<const std::string&>(), "\n"), "/"));
   }
   if (value.is_string()) return value;
@@ -91,21 +97,25 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
-std::string format_text_row(const JobTable& table, const std::array<std::string, 8>& cells) {
-  const auto& [id, name, state, moves, positions, goals, metric, notes] = cells;
-  const std::string row =
-      fmt::format("{}{:<{}}  {:<9}  {:>5}  {:>15}  {:>15}  {:<6}  {}",
-                  table.shows_id ? fmt::format("{:<{}}  ", id, kJobIdWidth) : "",
-                  escape_for_terminal(name), std::max<std::size_t>(table.name_width, 4), state,
-                  moves, positions, goals, metric, escape_for_terminal(notes));
+std::string format_text_row(const JobTable& table, const std::array<std::string, 10>& cells) {
+  const auto& [id, name, state, moves, positions, goals, metric, submitted_at, start, notes] =
+      cells;
+  const std::string row = fmt::format(
+      "{}{:<{}}  {:<9}  {:>5}  {:>15}  {:>15}  {:<6}  {}{}",
+      table.shows_id ? fmt::format("{:<{}}  ", id, kJobIdWidth) : "", escape_for_terminal(name),
+      std::max<std::size_t>(table.name_width, 4), state, moves, positions, goals, metric,
+      table.shows_id ? fmt::format("{:<24}  {:<{}}  ", submitted_at, escape_for_terminal(start),
+                                   kStartBoardWidth)
+                     : "",
+      escape_for_terminal(notes));
   return boost::trim_right_copy(row) + "\n";
 }
 
 template <typename CellFormatter>
-std::string format_csv_row(CellFormatter format_cell, std::string_view last_cell) {
+std::string format_csv_row(CellFormatter format_cell) {
   std::vector<std::string> cells(kCsvColumns.size());
   std::ranges::transform(kCsvColumns, cells.begin(), format_cell);
-  return fmt::format("{},{}\n", fmt::join(cells, ","), last_cell);
+  return fmt::format("{}\n", fmt::join(cells, ","));
 }
 
 // Returns the name of the first job with this job's component_id, or "" if this is the first.
@@ -123,19 +133,20 @@ std::string register_component(std::map<std::string, std::string>& first_names, 
 std::string JobTable::format_header() const {
   if (format == OutputFormat::kJson) return "";
   if (format == OutputFormat::kCsv) {
-    return format_csv_row([](const CsvColumn& column) { return column.name; }, "duplicate_of");
+    return format_csv_row([](const CsvColumn& column) { return column.name; });
   }
-  return format_text_row(*this,
-                         {"id", "name", "state", "moves", "positions", "goals", "metric", "notes"});
+  return format_text_row(*this, {"id", "name", "state", "moves", "positions", "goals", "metric",
+                                 "submitted_at", "start", "notes"});
 }
 
 std::string JobTable::format_row(const Json& job) {
   if (format == OutputFormat::kJson) return format_json_line(job);
   const std::string original_name = register_component(first_names, job);
   if (format == OutputFormat::kCsv) {
-    return format_csv_row(
-        [&](const CsvColumn& column) { return escape_for_csv(get_cell(job, column.json_pointer)); },
-        escape_for_csv(original_name));
+    return format_csv_row([&](const CsvColumn& column) {
+      return escape_for_csv(column.json_pointer.empty() ? original_name
+                                                        : get_cell(job, column.json_pointer));
+    });
   }
   const auto format_result_count = [&](const char* key) {
     const bool has_count = job.contains("result") && !job.at("result").at(key).is_null();
@@ -145,6 +156,7 @@ std::string JobTable::format_row(const Json& job) {
       *this, {get_cell(job, "/id"), get_cell(job, "/name"), get_cell(job, "/state"),
               get_cell(job, "/result/optimal_moves"), format_result_count("reachable_positions"),
               format_result_count("goal_positions"), get_cell(job, "/metric"),
+              get_cell(job, "/submitted_at"), get_cell(job, kStartBoardPointer),
               format_notes(job, original_name)});
 }
 

@@ -17,7 +17,7 @@ struct JobTable {
   OutputFormat format = OutputFormat::kText;
   // These affect only kText.
   std::size_t name_width = 0;
-  bool shows_id = false;
+  bool shows_id = false;  // Also selects the columns submitted_at and start.
   // By component_id: the name in the first row that had it. Later rows are its duplicates.
   std::map<std::string, std::string> first_names{};
 

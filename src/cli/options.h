@@ -11,7 +11,7 @@
 #include "cli/job_table.h"
 #include "cli/node_resources.h"
 #include "puzzle/formats/puzzle_file.h"
-#include "render/pdf_canvas.h"
+#include "render/booklet_options.h"
 
 namespace neroli::cli {
 
@@ -48,7 +48,7 @@ struct Options {
   std::string result_path;
   std::string output_path;
   std::filesystem::path booklet_path;
-  PdfOptions pdf_options;
+  BookletOptions booklet;
   bool draws_start_only = false;
   ReadOptions read_options;
   GenerateOptions generate;
@@ -66,6 +66,7 @@ struct Options {
   std::string method = "auto";
   bool finds_hardest_start = false;
   bool analyzes = false;
+  bool is_strict = false;
   bool is_solution_only = false;
   double max_search_seconds = 0;
   std::string priority = "normal";

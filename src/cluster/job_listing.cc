@@ -97,8 +97,7 @@ void JobListing::resolve_job_id(const std::string& prefix,
   while (*lowest_id != JobId{} && (*byte)-- == 0) ++byte;
   replicator_.list_keys(
       {JobQuery{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
-      [this, prefix = convert_to_lowercase(prefix),
-       callback](const std::optional<ListedKeys>& listed) {
+      [this, prefix = fold_case(prefix), callback](const std::optional<ListedKeys>& listed) {
         if (!listed) return callback(create_unavailable_error(context_));
         std::vector<std::string> ids;
         for (const ListKey& key : listed->keys) {
@@ -200,7 +199,9 @@ void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> 
   const PageQuery page{{.tag = query.tag,
                         .name_part = query.name_part,
                         .order = JobOrder::kId,
-                        .is_descending = false},
+                        .is_descending = false,
+                        .min_submitted_at_us = query.min_submitted_at_us,
+                        .max_submitted_at_us = query.max_submitted_at_us},
                        std::move(previous_key),
                        kSnapshotKeysPerRound};
   const auto add_incomplete_jobs = [=, this](std::vector<ListKey> keys,

@@ -1,14 +1,17 @@
 #include "jobs/job_query.h"
 
 #include <fmt/core.h>
+#include <unicode/uchar.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <utility>
 
 #include "jobs/job_record.h"
+#include "puzzle/diagnostic.h"
 #include "puzzle/text.h"
 
 namespace neroli {
@@ -48,7 +51,9 @@ bool includes_record_state(const JobQuery& query, RecordState state) {
 // Applies all conditions but that on the name.
 bool includes_job(const JobQuery& query, const ListedJob& job) {
   return includes_record_state(query, job.state) && (query.tag.empty() || job.tag == query.tag) &&
-         !job.is_solution_record && job.state != RecordState::kAbsent &&
+         job.submitted_at_us >= query.min_submitted_at_us &&
+         job.submitted_at_us <= query.max_submitted_at_us && !job.is_solution_record &&
+         job.state != RecordState::kAbsent &&
          (!query.snapshot || job.state >= RecordState::kComplete || is_in_snapshot(query, job));
 }
 
@@ -119,11 +124,10 @@ const std::vector<ListKey>& PageSelector::sort_keys() {
   return keys_;
 }
 
-std::string convert_to_lowercase(std::string text) {
-  for (char& byte : text) {
-    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
-  }
-  return text;
+std::string fold_case(std::string_view text) {
+  std::u32string codes = boost::locale::conv::utf_to_utf<char32_t>(replace_invalid_utf8(text));
+  for (char32_t& code : codes) code = u_foldCase(static_cast<UChar32>(code), U_FOLD_CASE_DEFAULT);
+  return boost::locale::conv::utf_to_utf<char>(codes);
 }
 
 std::string format_cursor(const ListCursor& cursor) {

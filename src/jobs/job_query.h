@@ -4,6 +4,7 @@
 #include <bitset>
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -36,11 +37,14 @@ ListSnapshotPointer create_list_snapshot(std::vector<std::uint64_t> id_prefixes)
 // Selects and sorts jobs. An empty field selects all.
 struct JobQuery {
   std::string tag{};
-  std::string name_part{};                      // From convert_to_lowercase.
+  std::string name_part{};                      // From fold_case.
   std::bitset<kJobStateNames.size()> states{};  // Indexed by JobState.
   JobOrder order = JobOrder::kSubmittedAt;
   bool is_descending = true;
   ListSnapshotPointer snapshot{};  // Null: jobs sort by their current results.
+  // Inclusive bounds, since the Unix epoch.
+  std::int64_t min_submitted_at_us = std::numeric_limits<std::int64_t>::min();
+  std::int64_t max_submitted_at_us = std::numeric_limits<std::int64_t>::max();
 
   [[nodiscard]] bool is_sorted_by_result() const {
     return order == JobOrder::kOptimalMoves || order == JobOrder::kReachablePositions;
@@ -107,8 +111,8 @@ class PageSelector {
   std::optional<ListKey> last_key_;  // No later key is on the page.
 };
 
-// Converts only ASCII letters.
-std::string convert_to_lowercase(std::string text);
+// Returns the simple Unicode case folding of UTF-8 `text`, with U+FFFD for invalid bytes.
+std::string fold_case(std::string_view text);
 
 struct ListCursor {
   ListKey key;  // Of a page's last job.

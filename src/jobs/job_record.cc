@@ -43,7 +43,7 @@ JobId compute_sha256(std::string_view bytes) {
 }
 
 JobSummary summarize_job(const stored::JobRecord& fields) {
-  JobSummary summary{convert_to_lowercase(fields.name().substr(0, kMaxNameBytes)),
+  JobSummary summary{fold_case(fields.name()).substr(0, kMaxNameBytes),
                      fields.tag().substr(0, kMaxTagBytes)};
   summary.puzzle_size = fields.canonical_puzzle().size();
   summary.omitted_puzzle_bytes =

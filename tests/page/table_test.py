@@ -2,6 +2,7 @@
 
 import json
 import re
+from datetime import datetime, timedelta
 
 from page_case import LOTS, PageTest
 from selenium.webdriver import Keys
@@ -74,6 +75,37 @@ class TableTest(PageTest):
         browser.wait_for_text("#table-summary", "61 of 61 complete")
         browser.select_option("[name=state]", "failed")
         self.wait_for_listed_count(0)
+
+    def test_name_is_searched_in_either_case_beyond_ascii(self):
+        self.submit_files(self.write_file("p.json", '{"name": "ÉCLAIR", "start": "A."}'), PARKING)
+        self.wait_for_listed_count(2)
+        self.browser.type_text("#job-filter [name=name]", "éclair")
+        self.browser.wait_for_value(lambda: self.browser.get_text("#job-list .name"), "ÉCLAIR")
+
+    def test_jobs_are_selected_by_local_date_and_show_their_start(self):
+        browser = self.browser
+        self.submit_files(self.write_file("p.json", '{"start": ["A.", ".B"]}'))
+        self.wait_for_listed_count(1)
+        submitted_at = datetime.fromisoformat(self.list_jobs()[0]["submitted_at"]).astimezone()
+        for name, day_offset, expected_count in (
+            ("until", -1, 0),
+            ("until", 1, 1),
+            ("since", 1, 0),
+            ("since", 0, 1),
+            ("until", 0, 1),
+        ):
+            browser.run_script(
+                "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))",
+                browser.find_visible(f"#job-filter [name={name}]"),
+                str(submitted_at.date() + timedelta(days=day_offset)),
+            )
+            self.wait_for_listed_count(expected_count)
+        browser.click_element("#show-table")
+        browser.wait_for_text("#table-name", "submitted until")
+        browser.wait_for_text("#table-summary", "1 of 1 complete")
+        self.assertEqual(self.get_column("Start"), ["A.\n.B"])
+        self.assertIn(str(submitted_at.year), self.get_column("Submitted")[0])
+        browser.save_screenshot("dates")
 
     def test_jobs_of_a_tag_are_cancelled_together(self):
         browser = self.browser

@@ -18,6 +18,7 @@ import { getJobPath, solvePuzzle } from "./job_requests.js";
 // The options that a job reports under the name with which they are submitted.
 const REPORTED_OPTIONS = [
   "analyze",
+  "force",
   "representation",
   "max_positions",
   "max_seconds",

@@ -51,7 +51,7 @@ export function estimateProgressFraction(progress) {
     : Number(secondCount) / Number(progress.positions_so_far);
 }
 
-// The node reports 0 for a search that has outlasted its estimate.
+// The node reports 0 for a search that has outlasted its estimate, and null during a stall.
 const formatTimeLeft = (seconds) => (seconds > 0 ? formatDuration(Math.ceil(seconds)) : "unknown");
 
 // The functions below return [term, value] pairs for updateDefinitions.
@@ -94,7 +94,7 @@ export function listProgressFigures({ state, progress }) {
   return [
     ...figures,
     ["Positions, about", formatOptional(progress.estimated_positions, formatEstimate)],
-    ["Time left, about", formatOptional(progress.estimated_remaining_seconds, formatTimeLeft)],
+    ["Time left, about", formatTimeLeft(progress.estimated_remaining_seconds)],
     ["Nodes in use", progress.node_count],
   ];
 }

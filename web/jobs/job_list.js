@@ -21,11 +21,20 @@ let nextCursor = null;
 let viewSignal = null;
 let pageController = new AbortController();
 
+// The page shows local times, so it selects local days.
+const convertLocalTime = (date, time) => date && new Date(`${date}T${time}`).toISOString();
+
 // Returns the query parameters of GET /v1/jobs that the form selects.
 function readFilter() {
-  const { ordering, ...filter } = Object.fromEntries(new FormData(filterForm));
+  const { ordering, since, until, ...filter } = Object.fromEntries(new FormData(filterForm));
   const [sort, order] = ordering.split(" ");
-  return { ...filter, sort, order };
+  return {
+    ...filter,
+    since: convertLocalTime(since, "00:00"),
+    until: convertLocalTime(until, "23:59:59.999"),
+    sort,
+    order,
+  };
 }
 
 function createJobItem(job) {

@@ -10,7 +10,7 @@ import {
   updateChildren,
   updateText,
 } from "../common/dom.js";
-import { formatCount, formatQuantity } from "../common/format.js";
+import { formatCount, formatQuantity, formatTime } from "../common/format.js";
 import { isActiveJob } from "./job_figures.js";
 import { refreshJobList } from "./job_list.js";
 import { cancelJobs, findStoredPack, listJobs, readJobs } from "./job_requests.js";
@@ -38,12 +38,17 @@ async function loadSubmissionOrder(jobs, { sort, order, ...filter }, signal) {
   return (job) => indices.get(job.id) ?? indices.size;
 }
 
+// A Date would read a bound without a time zone differently than the node does.
+const formatBound = (bound) => (bound.endsWith("Z") ? formatTime(bound) : bound);
+
 // Names every condition of `filter`, because Cancel obeys all of them.
-function describeFilter({ sort, order, tag, name, state, ...others }) {
+function describeFilter({ sort, order, tag, name, state, since, until, ...others }) {
   const conditions = [
     tag && `tagged ${tag}`,
     name && `whose name contains "${name}"`,
     state && `in state ${state.replaceAll(",", " or ")}`,
+    since && `submitted since ${formatBound(since)}`,
+    until && `submitted until ${formatBound(until)}`,
     ...Object.entries(others).map(([key, value]) => `with ${key}=${value}`),
   ];
   return conditions.filter(Boolean).join(", ") || "of the whole cluster";

@@ -2,12 +2,15 @@
 // each optional.
 
 import { createBadge, createElement } from "../common/dom.js";
-import { formatCount } from "../common/format.js";
+import { formatCount, formatTime } from "../common/format.js";
 import { replaceOptionNames } from "../common/option_titles.js";
 import { formatLabels, formatOptimalMoves, getProvenSolution } from "./job_figures.js";
 
 const createJobLink = (job) =>
   createElement("a", { class: "long-text", href: `#/jobs/${job.id}` }, job.name || job.id);
+
+// The rows of a pasted pack share their date, and refer to their boards by line.
+const getListedJob = ({ line, job }) => (line === undefined ? job : undefined);
 
 // `getValue(row)` is the sort key, undefined or null for an empty cell. `format(value, row)` is the
 // cell's content, by default the value.
@@ -51,6 +54,12 @@ export const COLUMNS = [
     title: "Error",
     getValue: ({ job, error }) => error ?? job?.error,
     format: (message) => createElement("span", { class: "long-text" }, replaceOptionNames(message)),
+  },
+  { title: "Submitted", getValue: (row) => getListedJob(row)?.submitted_at, format: formatTime },
+  {
+    title: "Start",
+    getValue: (row) => getListedJob(row)?.start,
+    format: (start) => createElement("pre", { class: "start-grid" }, start),
   },
 ];
 

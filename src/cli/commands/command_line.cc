@@ -173,6 +173,9 @@ class CommandLineParser {
     config_option->excludes(add_count_option(solve, "--nodes", options_.node_count, 1,
                                              kMaxNodeCount, "Temporary nodes (default: 1)"));
     for (CLI::Option* option : add_resource_options(solve)) config_option->excludes(option);
+    solve.add_flag(
+        "--strict", options_.is_strict,
+        "Fail if a puzzle is unsolvable, a duplicate, or differs from its stated figures");
 
     CLI::App& submit = add_client_command("submit", run_submit, "Submit puzzles without waiting");
     for (CLI::App* app : {&solve, &submit}) {
@@ -281,7 +284,7 @@ class CommandLineParser {
                                    "Draw puzzles and solutions as SVG or as a booklet");
     render
         .add_option("FILE", options_.paths,
-                    "Puzzles, packs or directories; or a puzzle and its job or result in JSON")
+                    "Puzzles, packs or directories; a puzzle and its result in JSON; or job IDs")
         ->required();
     add_read_options(render);
     render.add_flag("--start-only", options_.draws_start_only, "Draw only the start; do not solve");
@@ -292,12 +295,12 @@ class CommandLineParser {
                           [this](const std::string& path) { options_.booklet_path = path; });
     add_parsed_option(render, "--paper", "NAME", "The booklet's paper (default: a4)",
                       [this](const std::string& name) {
-                        options_.pdf_options.paper = name == "letter" ? kLetterPaper : kA4Paper;
+                        options_.booklet.pdf.paper = name == "letter" ? kLetterPaper : kA4Paper;
                       })
         ->transform(CLI::IsMember({"a4", "letter"}, CLI::ignore_case))
         ->needs(booklet);
     add_parsed_option(render, "--font", "FILE.ttf", "The booklet's font (default: DejaVu Sans)",
-                      [this](const std::string& path) { options_.pdf_options.font_file = path; })
+                      [this](const std::string& path) { options_.booklet.pdf.font_file = path; })
         ->check(CLI::ExistingFile)
         ->needs(booklet);
   }
@@ -315,6 +318,13 @@ class CommandLineParser {
     CLI::App& jobs = add_client_command("jobs", run_jobs, "List jobs, newest first");
     add_table_flags(jobs);
     add_filter_options(jobs);
+    for (const auto& [name, help] :
+         {std::pair("since", "Only jobs submitted from this UTC date or time, such as 2025-03-31"),
+          std::pair("until", "Only jobs submitted up to the end of this date or time")}) {
+      jobs.add_option(fmt::format("--{}", name), options_.job_filter[name], help)
+          ->type_name("DATE")
+          ->check(check_not_empty);
+    }
     jobs.add_option("--sort", options_.job_filter["sort"],
                     "submitted_at (default), name, optimal_moves or reachable_positions");
     jobs.add_option("--order", options_.job_filter["order"],

@@ -9,7 +9,6 @@
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
 #include "jobs/job_service.h"
-#include "puzzle/canonical_form.h"
 
 namespace neroli::cli {
 namespace {
@@ -85,9 +84,7 @@ ExitStatus run_result(const Options& options) {
     return ExitStatus::kFailure;
   }
   if (options.output_format == OutputFormat::kText) {
-    Puzzle puzzle =
-        deserialize_puzzle(client.get_puzzle(job.at("id")).at("canonical_form").get<std::string>());
-    puzzle.name = job.at("name");
+    const Puzzle puzzle = fetch_job_puzzle(client, job);
     fmt::print("{}{}", format_puzzle(puzzle), format_job(puzzle, job));
   }
   return ExitStatus::kSuccess;

@@ -18,6 +18,7 @@
 #include "cli/terminal.h"
 #include "node/api_tokens.h"
 #include "node/data_directory.h"
+#include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/text.h"
 
@@ -122,6 +123,13 @@ SolverSession::SolverSession(const Options& options) {
   client_.emplace(std::move(access));
 }
 
+Puzzle fetch_job_puzzle(client::JobClient& client, const Json& job) {
+  Puzzle puzzle =
+      deserialize_puzzle(client.get_puzzle(job.at("id")).at("canonical_form").get<std::string>());
+  puzzle.name = job.at("name");
+  return puzzle;
+}
+
 void visit_inputs(const Options& options, const EntryVisitor& on_entry) {
   for (const std::string& path : options.paths) {
     visit_puzzle_entries(path, options.read_options, [&](PuzzleEntry entry) {
@@ -146,7 +154,7 @@ void check_output_is_no_input(const Options& options, const std::filesystem::pat
   if (output_path.empty()) return;
   std::vector<std::filesystem::path> inputs = list_cluster_files(options.config_file);
   inputs.insert(inputs.end(), options.paths.begin(), options.paths.end());
-  inputs.insert(inputs.end(), {options.result_path, options.pdf_options.font_file});
+  inputs.insert(inputs.end(), {options.result_path, options.booklet.pdf.font_file});
   if (includes_file(inputs, output_path)) {
     throw InputError(fmt::format("the output {} is also an input", output_path.string()));
   }

@@ -33,6 +33,9 @@ class SolverSession {
   std::optional<client::JobClient> client_;
 };
 
+// Returns the puzzle of `job`, with the job's name.
+Puzzle fetch_job_puzzle(client::JobClient& client, const client::Json& job);
+
 // Reads options.paths in order, and prints each error and warning to standard error.
 void visit_inputs(const Options& options, const EntryVisitor& on_entry);
 std::vector<PuzzleEntry> read_inputs(const Options& options);

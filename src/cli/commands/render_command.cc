@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cstdlib>
 #include <filesystem>
 #include <set>
 #include <utility>
@@ -29,10 +32,51 @@ Options separate_result_path(Options options) {
   return options;
 }
 
+// True if each argument is hexadecimal and names no file.
+bool are_job_ids(const std::vector<std::string>& arguments) {
+  return std::ranges::all_of(arguments, [](const std::string& argument) {
+    std::error_code error;
+    return !argument.empty() && boost::all(argument, boost::is_xdigit()) &&
+           !std::filesystem::exists(argument, error);
+  });
+}
+
+// Checks the options of `render ID...`, and applies NEROLI_CONFIG, as other commands with IDs do.
+Options resolve_job_options(Options options) {
+  const char* const config_variable = secure_getenv("NEROLI_CONFIG");
+  if (options.config_file.empty() && config_variable != nullptr)
+    options.config_file = config_variable;
+  if (options.config_file.empty()) {
+    throw InputError(
+        fmt::format("{}: no such file; for a job ID, pass --config or set NEROLI_CONFIG",
+                    options.paths.front()));
+  }
+  const ReadOptions& read = options.read_options;
+  if (read.format != PuzzleFormat::kAuto || read.metric || read.target || read.kind ||
+      read.board_size) {
+    throw InputError("--format, --metric, --target, --kind and --board-size exclude job IDs");
+  }
+  return options;
+}
+
+// Returns an entry for each of `job_ids`, whose path is a prefix of the ID, and appends its job to
+// `replies`.
+std::vector<PuzzleEntry> fetch_job_entries(client::JobClient& client,
+                                           const std::vector<std::string>& job_ids,
+                                           std::vector<client::JobReply>& replies) {
+  constexpr std::size_t kIdPrefixLength = 12;
+  std::vector<PuzzleEntry> entries;
+  for (const std::string& job_id : job_ids) {
+    const client::Json& job = replies.emplace_back().job = client.get_job(job_id);
+    entries.push_back({.path = job.at("id").get<std::string>().substr(0, kIdPrefixLength),
+                       .parsed = ParsedPuzzle{{}, fetch_job_puzzle(client, job), {}}});
+  }
+  return entries;
+}
+
 // Sets the result of each card whose job completes, and prints the cause for each other one.
-void solve_cards(SolverSession& session, const std::vector<PuzzleEntry>& entries,
-                 const Options& options, std::vector<BookletCard>& cards) {
-  std::vector<client::JobReply> replies = submit_entries(session.get_client(), entries, options);
+void wait_for_results(SolverSession& session, const std::vector<PuzzleEntry>& entries,
+                      std::vector<client::JobReply> replies, std::vector<BookletCard>& cards) {
   wait_with_progress(session.get_client(), replies, [&](std::size_t index) {
     const client::JobReply& reply = replies[index];
     if (reply.job.contains("result")) {
@@ -59,7 +103,8 @@ void load_card_result(const std::vector<PuzzleEntry>& entries, Options options,
                     options.result_path));
     options.is_solution_only = !verified->result.has_counts();
     SolverSession session(options);
-    solve_cards(session, entries, options, cards);
+    wait_for_results(session, entries, submit_entries(session.get_client(), entries, options),
+                     cards);
     const std::optional<PuzzleResult> searched = std::exchange(cards[0].result, std::nullopt);
     if (!searched) return;
     if (const auto mismatch = find_result_mismatch(verified->result, *searched)) {
@@ -152,7 +197,7 @@ void write_card_images(const BookletCard& card, const ImagePaths& paths) {
 }
 
 void write_booklet_file(const std::vector<BookletCard>& cards, const Options& options) {
-  const PdfDocument booklet = render_booklet(cards, options.pdf_options);
+  const PdfDocument booklet = render_booklet(cards, options.booklet.pdf);
   write_output_file(options.booklet_path, booklet.bytes);
   if (booklet.missing_characters.empty()) return;
   print_warning(
@@ -163,10 +208,16 @@ void write_booklet_file(const std::vector<BookletCard>& cards, const Options& op
 }  // namespace
 
 ExitStatus run_render(const Options& parsed_options) {
-  const Options options = separate_result_path(parsed_options);
+  const bool has_job_ids = are_job_ids(parsed_options.paths);
+  const Options options =
+      has_job_ids ? resolve_job_options(parsed_options) : separate_result_path(parsed_options);
   std::optional<SolverSession> session;
-  if (options.result_path.empty() && !options.draws_start_only) session.emplace(options);
-  const std::vector<PuzzleEntry> entries = read_inputs(options);
+  if (has_job_ids || (options.result_path.empty() && !options.draws_start_only))
+    session.emplace(options);
+  std::vector<client::JobReply> replies;
+  const std::vector<PuzzleEntry> entries =
+      has_job_ids ? fetch_job_entries(session->get_client(), options.paths, replies)
+                  : read_inputs(options);
   std::vector<BookletCard> cards;
   for (const PuzzleEntry& entry : entries) {
     if (!entry.parsed) return ExitStatus::kBadInput;
@@ -185,8 +236,9 @@ ExitStatus run_render(const Options& parsed_options) {
 
   if (!options.result_path.empty()) {
     load_card_result(entries, options, cards);
-  } else if (session) {
-    solve_cards(*session, entries, options, cards);
+  } else if (!options.draws_start_only) {
+    if (!has_job_ids) replies = submit_entries(session->get_client(), entries, options);
+    wait_for_results(*session, entries, std::move(replies), cards);
     session.reset();
   }
   const auto lacks_result = [](const BookletCard& card) { return !card.result; };

@@ -9,6 +9,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
+#include "cli/commands/pack_checker.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
 
@@ -78,22 +79,6 @@ class OutcomePrinter {
   ExitStatus exit_status_ = ExitStatus::kSuccess;
 };
 
-// Warns if a database row states other figures than the search found.
-void compare_stated_figures(const PuzzleEntry& entry, const Json& job) {
-  if (!job.contains("result")) return;
-  for (const auto& [key, stated] : {std::pair("optimal_moves", entry.stated_moves),
-                                    std::pair("reachable_positions", entry.stated_positions)}) {
-    const Json& found = job.at("result").at(key);
-    if (found.is_null() && job.contains("solution_only") &&
-        std::string_view(key) != "optimal_moves")
-      continue;
-    // Databases write 0 moves for an unsolvable puzzle.
-    if (!stated || *stated == (found.is_null() ? 0 : found.get<std::uint64_t>())) continue;
-    print_warning(fmt::format("{}: {} is {}, but the row states {}", format_entry_source(entry),
-                              key, found.dump(), *stated));
-  }
-}
-
 bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
   return std::ranges::any_of(entries, [](const PuzzleEntry& entry) { return !entry.error; });
 }
@@ -103,7 +88,7 @@ bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
 class PackPipeline {
  public:
   PackPipeline(const Options& options, bool awaits_results)
-      : options_(options), awaits_results_(awaits_results), session_(options) {}
+      : options_(options), awaits_results_(awaits_results), session_(options), checker_(options_) {}
 
   ExitStatus process_inputs() {
     std::vector<PuzzleEntry> entries;
@@ -122,7 +107,8 @@ class PackPipeline {
     }
     submit_chunk(std::move(entries));
     while (!chunks_.empty()) print_first_chunk();
-    return printer_->get_exit_status();
+    return std::max(printer_->get_exit_status(),
+                    checker_.has_error() ? ExitStatus::kFailure : ExitStatus::kSuccess);
   }
 
  private:
@@ -144,6 +130,8 @@ class PackPipeline {
   }
 
   void submit_chunk(std::vector<PuzzleEntry> entries) {
+    // Duplicates are found by their component_id.
+    if (options_.is_strict && entries.size() > 1) options_.analyzes = true;
     std::vector<JobReply> replies =
         submit_entries(session_.get_client(), entries, options_, submitted_count_);
     if (!printer_)
@@ -157,9 +145,7 @@ class PackPipeline {
     Chunk& chunk = chunks_.front();
     const auto print_entry = [&](std::size_t index) {
       printer_->print_outcome(chunk.entries[index], chunk.replies[index]);
-      if (awaits_results_ && !options_.read_options.metric && !options_.read_options.target) {
-        compare_stated_figures(chunk.entries[index], chunk.replies[index].job);
-      }
+      if (awaits_results_) checker_.check_result(chunk.entries[index], chunk.replies[index].job);
     };
     if (awaits_results_) {
       progress_.following_count =
@@ -172,9 +158,10 @@ class PackPipeline {
     chunks_.pop_front();
   }
 
-  const Options& options_;
+  Options options_;
   bool awaits_results_;
   SolverSession session_;
+  PackChecker checker_;
   std::unique_ptr<OutcomePrinter> printer_;  // Null until the first chunk.
   std::deque<Chunk> chunks_;
   std::size_t submitted_count_ = 0;

@@ -93,6 +93,8 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   encoded.set_states(page.query.states.to_ulong());
   encoded.set_order(static_cast<std::uint32_t>(page.query.order));
   encoded.set_is_descending(page.query.is_descending);
+  encoded.set_min_submitted_at_us(page.query.min_submitted_at_us);
+  encoded.set_max_submitted_at_us(page.query.max_submitted_at_us);
   if (page.query.snapshot) encode_list_snapshot(*page.query.snapshot, *encoded.mutable_snapshot());
 }
 
@@ -100,7 +102,8 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
 inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
   return {JobQuery{encoded.tag(), encoded.name_part(), encoded.states(),
                    static_cast<JobOrder>(encoded.order()), encoded.is_descending(),
-                   encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr},
+                   encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr,
+                   encoded.min_submitted_at_us(), encoded.max_submitted_at_us()},
           encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
                                      : std::nullopt,
           std::max(encoded.max_count(), 1U)};

@@ -16,6 +16,9 @@ constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
 // The count takes about 60 ms of one thread, so a shorter job omits it.
 constexpr double kPlacementCountDelaySeconds = 0.5;
 constexpr std::size_t kJobStateBudget = 100'000;
+// A search has stalled if its count is unchanged for both this time and this many steps.
+constexpr double kMinStallSeconds = 5;
+constexpr double kStallStepCount = 4;
 
 }  // namespace
 
@@ -38,9 +41,8 @@ SearchProgress JobForecaster::get_progress() const {
   }
   if (!progress.estimated_positions || progress.is_bounded) return progress;
   const int search_count = request_.options.find_hardest_start ? 2 : 1;
-  if (const auto end_seconds = estimate_end_seconds(search_count * *progress.estimated_positions)) {
-    progress.estimated_remaining_seconds = std::max(0.0, *end_seconds - progress.elapsed_seconds);
-  }
+  progress.estimated_remaining_seconds = estimate_remaining_seconds(
+      search_count * *progress.estimated_positions, progress.elapsed_seconds);
   return progress;
 }
 
@@ -90,13 +92,22 @@ double JobForecaster::get_elapsed_seconds(const SearchProgress& progress) const 
   return std::max(progress.elapsed_seconds, elapsed_seconds_ + interval.count() - wait_seconds);
 }
 
-std::optional<double> JobForecaster::estimate_end_seconds(double position_count) const {
+// The count changes in steps, so the estimate counts down between them, but only until the next
+// step is due. It is unknown during a stall.
+std::optional<double> JobForecaster::estimate_remaining_seconds(double position_count,
+                                                                double elapsed_seconds) const {
   if (samples_.size() < 2) return std::nullopt;
   const Sample& first = samples_.front();
   const Sample& last = samples_.back();
-  return std::lerp(
+  const double step_seconds = last.elapsed_seconds - samples_[samples_.size() - 2].elapsed_seconds;
+  const double unchanged_seconds = elapsed_seconds - last.elapsed_seconds;
+  if (unchanged_seconds > std::max(kMinStallSeconds, kStallStepCount * step_seconds))
+    return std::nullopt;
+  const double end_seconds = std::lerp(
       first.elapsed_seconds, last.elapsed_seconds,
       (position_count - first.position_count) / (last.position_count - first.position_count));
+  return std::max(0.0,
+                  end_seconds - last.elapsed_seconds - std::min(unchanged_seconds, step_seconds));
 }
 
 }  // namespace neroli

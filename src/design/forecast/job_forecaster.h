@@ -32,7 +32,8 @@ class JobForecaster {
   void record_sample();
   void request_placement_count();
   [[nodiscard]] double get_elapsed_seconds(const SearchProgress& progress) const;
-  [[nodiscard]] std::optional<double> estimate_end_seconds(double position_count) const;
+  [[nodiscard]] std::optional<double> estimate_remaining_seconds(double position_count,
+                                                                 double elapsed_seconds) const;
 
   const Environment& environment_;
   const SearchRequest& request_;

@@ -9,7 +9,7 @@
 namespace neroli {
 namespace {
 
-TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaiting) {
+TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaitingOrStalled) {
   constexpr double kPlacementCount = 362880;
   constexpr double kPositionsPerSecond = 1000;
   simulation::Simulator simulator({.node_count = 1}, [](Environment&) { return nullptr; });
@@ -36,6 +36,15 @@ TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaiting) {
   EXPECT_EQ(forecast.estimated_positions, kPlacementCount);
   EXPECT_NEAR(forecast.estimated_remaining_seconds.value(),
               (kPlacementCount / kPositionsPerSecond) - expected_seconds, 20);
+
+  // The last step took 16 s.
+  simulator.run_for(std::chrono::seconds(20));
+  const double overdue_seconds = forecaster.get_progress().estimated_remaining_seconds.value();
+  EXPECT_NEAR(overdue_seconds, forecast.estimated_remaining_seconds.value() - 16, 1);
+  simulator.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(forecaster.get_progress().estimated_remaining_seconds, overdue_seconds);
+  simulator.run_for(std::chrono::seconds(40));
+  EXPECT_EQ(forecaster.get_progress().estimated_remaining_seconds, std::nullopt) << "a stall";
 }
 
 }  // namespace

@@ -262,7 +262,8 @@ BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
       target_column_(table_.find_column({"target"})),
       exit_column_(table_.find_column({"exit"})),
       metric_column_(table_.find_column({"metric"})),
-      kind_column_(table_.find_column({"kind"})) {
+      kind_column_(table_.find_column({"kind"})),
+      tier_column_(table_.find_column({"tier"})) {
   if (table_.find_column({"goal", "goals"})) {
     throw add_text_position(
         {"", "a goal column is not supported; use the TOML keys start and goal"},
@@ -329,6 +330,7 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));
+  imported.tier = replace_invalid_utf8(get_text(tier_column_));
   if (!exit.empty()) imported.definition.exit = edge;
   // resolve_puzzle rejects the target of a sliding puzzle. That of Huarong Dao is always A.
   if (const std::string target = get_text(target_column_);

@@ -41,6 +41,7 @@ class BoardTable {
   std::optional<std::size_t> exit_column_;
   std::optional<std::size_t> metric_column_;
   std::optional<std::size_t> kind_column_;
+  std::optional<std::size_t> tier_column_;
 };
 
 }  // namespace neroli

@@ -93,6 +93,7 @@ class EntryParser {
       if (imported.format != PuzzleFormat::kAuto) entry.format = imported.format;
       entry.stated_moves = imported.stated_moves;
       entry.stated_positions = imported.stated_positions;
+      entry.tier = std::move(imported.tier);
       if (imported.definition.name.empty()) imported.definition.name = entry.name;
       if (imported.definition.name.size() <= kMaxNameBytes) entry.name = imported.definition.name;
       apply_read_options(options_, imported.definition);

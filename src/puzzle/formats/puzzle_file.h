@@ -55,6 +55,7 @@ struct PuzzleEntry {
   // The figures that a database row states beside its board.
   std::optional<std::uint64_t> stated_moves{};
   std::optional<std::uint64_t> stated_positions{};
+  std::string tier{};  // From a table's column of that name. Valid UTF-8.
 };
 
 // Returns the puzzles of `text` in input order: at least one entry. Bad input becomes an entry with
