@@ -114,23 +114,29 @@ void add_solution_bounds(const SearchProgress& progress, Json& object) {
                                    {"solution", std::move(moves)}};
 }
 
-std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
+std::vector<std::size_t> list_cells(const Puzzle& puzzle, const auto& is_listed) {
   std::vector<std::size_t> cells;
   for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
-    if (puzzle.terrain[cell] == terrain) cells.push_back(cell);
+    if (is_listed(cell)) cells.push_back(cell);
   }
   return cells;
 }
 
+std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
+  return list_cells(puzzle, [&](std::size_t cell) { return puzzle.terrain[cell] == terrain; });
+}
+
+std::vector<std::size_t> list_thin_wall_cells(const Puzzle& puzzle, ThinWallSet wall) {
+  if (puzzle.thin_walls.empty()) return {};
+  return list_cells(puzzle,
+                    [&](std::size_t cell) { return (puzzle.thin_walls[cell] & wall) != 0; });
+}
+
 // Returns the cells, other than walls, that pieces of `piece_class` cannot cover.
 std::vector<std::size_t> list_closed_cells(const Puzzle& puzzle, const PieceClass& piece_class) {
-  std::vector<std::size_t> cells;
-  for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
-    if (!piece_class.is_cell_allowed[cell] && puzzle.terrain[cell] != Terrain::kWall) {
-      cells.push_back(cell);
-    }
-  }
-  return cells;
+  return list_cells(puzzle, [&](std::size_t cell) {
+    return !piece_class.is_cell_allowed[cell] && puzzle.terrain[cell] != Terrain::kWall;
+  });
 }
 
 Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
@@ -227,6 +233,7 @@ std::string format_puzzle_digest(const Puzzle& puzzle) {
 // The moves are written directly to `text`: their tree would take about 20 times that memory.
 void append_job(const Job& job, std::string& text, JobDetail detail) {
   constexpr std::size_t kSyntaxBytesPerMove = 28;
+  constexpr std::size_t kSyntaxBytesPerMember = 14;
   constexpr std::size_t kResponseEndBytes = 4096;
   Puzzle puzzle;
   const std::string outline = format_json(encode_job(job, detail, puzzle));
@@ -234,8 +241,11 @@ void append_job(const Job& job, std::string& text, JobDetail detail) {
   std::string_view remainder = outline;
   if (solution) {
     std::size_t byte_count = text.size() + outline.size() + kResponseEndBytes;
-    for (const Move& move : *solution)
+    for (const Move& move : *solution) {
       byte_count += (2 * move.piece.size()) + (3 * move.path.size()) + kSyntaxBytesPerMove;
+      for (const std::string& label : move.with)
+        byte_count += (2 * label.size()) + kSyntaxBytesPerMember;
+    }
     text.reserve(byte_count);
     remainder = append_move_list(remainder, "solution", *solution, encode_move, text);
     remainder = append_move_list(
@@ -257,6 +267,8 @@ Json encode_resolved_puzzle(const Puzzle& puzzle) {
          {"moves_vertically", view.piece_class->moves_vertically},
          {"closed_cells", list_closed_cells(puzzle, *view.piece_class)},
          {"color", fmt::format("#{:06x}", class_colors[view.class_index])}});
+    if (const std::vector<bool>& is_stop = view.piece_class->is_stop; !is_stop.empty())
+      pieces.back()["stops"] = list_cells(puzzle, [&](std::size_t cell) { return is_stop[cell]; });
   }
   Json exits = Json::array();
   for (const BoardExit& exit : find_board_exits(puzzle)) {
@@ -271,6 +283,9 @@ Json encode_resolved_puzzle(const Puzzle& puzzle) {
           {"column_count", puzzle.column_count},
           {"walls", list_terrain_cells(puzzle, Terrain::kWall)},
           {"gates", list_terrain_cells(puzzle, Terrain::kGate)},
+          {"right_thin_walls", list_thin_wall_cells(puzzle, kRightThinWall)},
+          {"bottom_thin_walls", list_thin_wall_cells(puzzle, kBottomThinWall)},
+          {"carry", puzzle.can_carry},
           {"pieces", pieces},
           {"goals", goals},
           {"exits", exits},

@@ -12,6 +12,7 @@
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
 #include "puzzle/result_json.h"
+#include "puzzle/rule_keys.h"
 #include "puzzle/solution.h"
 #include "puzzle/text.h"
 
@@ -57,6 +58,22 @@ std::string format_grids(const Puzzle& puzzle) {
                           puzzle.classes[placement.class_index].pieces.front().label);
     }
   }
+  return text;
+}
+
+std::string format_rule_keys(const Puzzle& puzzle) {
+  const auto format_grid = [](std::string_view title, std::string_view grid) {
+    return fmt::format("{}\n  {}\n", title, fmt::join(split_fields(grid, "\n"), "\n  "));
+  };
+  std::string text;
+  if (puzzle.can_carry)
+    text += format_field("Carry", "a piece can take pieces in its pocket along");
+  if (const auto grid = format_thin_walls(puzzle))
+    text += format_grid("Thin walls (R: right, D: below, +: both)", *grid);
+  std::map<std::string, std::vector<std::string>> labels_by_mask;
+  for (const auto& [label, mask] : format_stop_masks(puzzle)) labels_by_mask[mask].push_back(label);
+  for (const auto& [mask, labels] : labels_by_mask)
+    text += format_grid(fmt::format("Stops of the first cell of {}", fmt::join(labels, " ")), mask);
   return text;
 }
 
@@ -169,8 +186,10 @@ std::string format_solution_bounds(const Json& job) {
   if (!job.contains("best_known_solution")) return text;
   std::vector<std::string> moves;
   for (const Json& move : job.at("best_known_solution").at("solution")) {
-    moves.push_back(fmt::format("{}:{}", move.at("piece").get<std::string>(),
-                                move.at("path").get<std::string>()));
+    auto labels = move.value("with", std::vector<std::string>());
+    labels.insert(labels.begin(), move.at("piece"));
+    moves.push_back(
+        fmt::format("{}:{}", fmt::join(labels, "+"), move.at("path").get<std::string>()));
   }
   return text +
          format_field("Best known solution",
@@ -220,7 +239,7 @@ std::string format_puzzle(const Puzzle& puzzle) {
   append_list("Identical pieces", identical_groups);
   append_list("Horizontal only", horizontal_labels);
   append_list("Vertical only", vertical_labels);
-  return text;
+  return text + format_rule_keys(puzzle);
 }
 
 std::string format_size_estimate(std::optional<double> position_count) {

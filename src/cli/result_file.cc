@@ -27,11 +27,11 @@ std::optional<std::string> find_metric_mismatch(const Puzzle& puzzle,
                        object.at("metric").dump(), metric);
   }
   if (!result.solution || puzzle.metric == Metric::kStep) return std::nullopt;
-  const auto move =
-      std::ranges::adjacent_find(*result.solution, [&](const Move& left, const Move& right) {
-        return left.piece == right.piece && (puzzle.metric == Metric::kPiece ||
-                                             left.path.substr(0, 1) == right.path.substr(0, 1));
-      });
+  const auto move = std::ranges::adjacent_find(*result.solution, [&](const Move& left,
+                                                                     const Move& right) {
+    return left.piece == right.piece && left.with == right.with &&
+           (puzzle.metric == Metric::kPiece || left.path.substr(0, 1) == right.path.substr(0, 1));
+  });
   if (move == result.solution->end()) return std::nullopt;
   const auto number = move - result.solution->begin() + 1;
   return fmt::format("moves {} and {} are one move in the {} metric; pass the result's --metric",

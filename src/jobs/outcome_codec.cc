@@ -124,6 +124,7 @@ std::string encode_solution(const std::vector<Move>& moves) {
   for (const Move& move : moves) {
     encoded_move.set_piece(move.piece);
     encoded_move.set_path(move.path);
+    encoded_move.mutable_with()->Assign(move.with.begin(), move.with.end());
     append_move(encoded_move, solution);
   }
   return solution;
@@ -132,8 +133,9 @@ std::string encode_solution(const std::vector<Move>& moves) {
 std::vector<Move> decode_solution(std::string_view solution, std::size_t expected_move_count) {
   std::vector<Move> moves;
   moves.reserve(std::min(expected_move_count, solution.size()));
-  visit_moves(solution,
-              [&](const stored::Move& move) { moves.push_back({move.piece(), move.path()}); });
+  visit_moves(solution, [&](const stored::Move& move) {
+    moves.push_back({move.piece(), move.path(), {move.with().begin(), move.with().end()}});
+  });
   return moves;
 }
 

@@ -13,6 +13,7 @@
 #include "puzzle/canonical_form.h"
 #include "puzzle/diagnostic.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 #include "reference/verifier.h"
 
 namespace neroli {
@@ -37,7 +38,9 @@ bool is_legal_position(const Puzzle& puzzle, const Position& position) {
     const auto cover_cell = [&](CellIndex cell) {
       return piece_class.is_cell_allowed[cell] && covered_cells.insert(cell).second;
     };
-    if (!cells || !std::ranges::all_of(*cells, cover_cell)) return false;
+    if (!cells || !std::ranges::all_of(*cells, cover_cell) ||
+        !can_rest_on(puzzle, piece_class, position[index]))
+      return false;
   }
   return true;
 }

@@ -8,7 +8,11 @@
 //                                  list of LABEL ANCHOR
 //   list of goals, one per line: list of (CLASS_INDEX, list of ANCHOR), list of EMPTY_CELL
 //
-// The compact form starts with "neroli-compact-puzzle 1". There, an ascending list of over an
+// A puzzle has version 2 if and only if it has thin walls, stops, `carry` or the push metric, so a
+// release that lacks them refuses it. CARRY and THIN_WALLS then follow TERRAIN, and STOPS follows
+// each MASK. THIN_WALLS and STOPS have a symbol per cell, or are "-".
+//
+// The compact form starts with "neroli-compact-puzzle VERSION". There, an ascending list of over an
 // eighth of the cells is one token instead: "x" and a hexadecimal digit per four cells, the first
 // in bit 0. If the goals have over 10,000 placements in all, a nonempty list of placements with one
 // anchor each is one token too: "p" and CLASS_INDEX * 1024 + ANCHOR for each, in three digits of
@@ -27,13 +31,14 @@
 #include "puzzle/cell_grid.h"
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 #include "puzzle/text.h"
 
 namespace neroli {
 namespace {
 
-constexpr std::string_view kHeader = "neroli-puzzle 1\n";
-constexpr std::string_view kCompactHeader = "neroli-compact-puzzle 1\n";
+constexpr std::string_view kHeader = "neroli-puzzle ";
+constexpr std::string_view kCompactHeader = "neroli-compact-puzzle ";
 constexpr std::string_view kMaskDigits = "0123456789abcdef";
 constexpr std::size_t kMaxUnpackedPlacementCount = 10'000;
 constexpr std::size_t kPackedCellCount = 1024;
@@ -71,6 +76,14 @@ class TokenReader {
   int read_index(std::size_t size) { return read_integer(0, static_cast<std::int64_t>(size) - 1); }
 
   int read_length(int minimum) { return read_integer(minimum, std::ssize(remaining_text_)); }
+
+  // Returns one character per cell, or none for "-".
+  std::string_view read_optional_grid(const Puzzle& puzzle) {
+    const std::string_view symbols = read_token();
+    if (symbols == "-") return {};
+    require_valid(symbols.size() == puzzle.terrain.size(), "a grid differs in size from the board");
+    return symbols;
+  }
 
   std::vector<CellIndex> read_cells(const Puzzle& puzzle, int min_count) {
     if (remaining_text_.starts_with('x')) return read_cell_mask(puzzle.terrain.size());
@@ -127,7 +140,7 @@ class TokenReader {
   std::string_view remaining_text_;  // A list of all tokens would take several times its size.
 };
 
-PieceClass read_class(TokenReader& reader, const Puzzle& puzzle) {
+PieceClass read_class(TokenReader& reader, const Puzzle& puzzle, bool has_stops) {
   PieceClass piece_class;
   piece_class.moves_horizontally = reader.read_integer(0, 1) == 1;
   piece_class.moves_vertically = reader.read_integer(0, 1) == 1;
@@ -137,6 +150,9 @@ PieceClass read_class(TokenReader& reader, const Puzzle& puzzle) {
     piece_class.is_cell_allowed.push_back(mask[cell] == '+' &&
                                           puzzle.terrain[cell] != Terrain::kWall);
   }
+  if (has_stops) piece_class.is_stop = parse_stops(puzzle, reader.read_optional_grid(puzzle));
+  require_valid(piece_class.is_stop.empty() || puzzle.metric != Metric::kStep,
+                "stops are combined with the step metric");
   for (int count = reader.read_length(1); count > 0; --count) {
     const CellOffset offset{.row = reader.read_integer(0, kMaxBoardSide),
                             .column = reader.read_integer(-kMaxBoardSide, kMaxBoardSide)};
@@ -164,6 +180,8 @@ Goal read_goal(TokenReader& reader, const Puzzle& puzzle) {
     for (const CellIndex anchor : placement.anchors) {
       require_valid(find_covered_cells(puzzle, piece_class, anchor).has_value(),
                     "a goal placement is off the board");
+      require_valid(can_rest_on(puzzle, piece_class, anchor),
+                    "a goal placement spans a thin wall or is off its stops");
     }
   }
   goal.empty_cells = reader.read_cells(puzzle, 0);
@@ -183,6 +201,8 @@ void validate_start(const Puzzle& puzzle) {
           find_covered_cells(puzzle, piece_class, piece.start_anchor)
               .value_or(std::vector<CellIndex>{});
       require_valid(!cells.empty(), "a piece is off the board");
+      require_valid(can_rest_on(puzzle, piece_class, piece.start_anchor),
+                    "a piece spans a thin wall or is off its stops");
       for (const CellIndex cell : cells) {
         require_valid(piece_class.is_cell_allowed[cell] && !is_covered[cell],
                       "a piece is on a forbidden or occupied cell");
@@ -234,14 +254,25 @@ std::string format_puzzle_text(const Puzzle& puzzle, bool is_compact) {
     fmt::format_to(output, " {}", cells.size());
     for (const CellIndex cell : cells) fmt::format_to(output, " {}", cell);
   };
+  const auto append_optional_grid = [&](const auto& cells, std::string_view symbols) {
+    text += cells.empty() ? " -" : " ";
+    for (const std::size_t value : cells) text += symbols[value];
+  };
+  const bool is_version_2 = has_rule_keys(puzzle);
+  text += is_version_2 ? "2\n" : "1\n";
   fmt::format_to(output, "{} {} {} {} ", get_kind_name(puzzle.kind), get_metric_name(puzzle.metric),
                  puzzle.row_count, puzzle.column_count);
   std::ranges::transform(puzzle.terrain, output, get_terrain_symbol);
+  if (is_version_2) {
+    fmt::format_to(output, " {:d}", puzzle.can_carry);
+    append_optional_grid(puzzle.thin_walls, kThinWallSymbols);
+  }
   fmt::format_to(output, "\n{}", puzzle.classes.size());
   for (const PieceClass& piece_class : puzzle.classes) {
     fmt::format_to(output, "\n{:d} {:d} ", piece_class.moves_horizontally,
                    piece_class.moves_vertically);
     for (const bool is_allowed : piece_class.is_cell_allowed) text += is_allowed ? '+' : '.';
+    if (is_version_2) append_optional_grid(piece_class.is_stop, ".+");
     fmt::format_to(output, " {}", piece_class.shape.size());
     for (const CellOffset offset : piece_class.shape) {
       fmt::format_to(output, " {} {}", offset.row, offset.column);
@@ -300,8 +331,10 @@ std::size_t estimate_canonical_size(std::string_view text) {
 
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {
   const bool is_compact = canonical_puzzle.starts_with(kCompactHeader);
-  require_valid(is_compact || canonical_puzzle.starts_with(kHeader), "the format version is not 1");
+  require_valid(is_compact || canonical_puzzle.starts_with(kHeader), "the header is unknown");
   TokenReader reader(canonical_puzzle.substr((is_compact ? kCompactHeader : kHeader).size()));
+  const std::string_view version = reader.read_token();
+  require_valid(version == "1" || version == "2", "the format version is neither 1 nor 2");
   Puzzle puzzle;
   puzzle.kind = parse_kind(reader.read_token());
   puzzle.metric = parse_metric(reader.read_token());
@@ -312,10 +345,15 @@ Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {
   }
   require_valid(std::cmp_equal(puzzle.terrain.size(), puzzle.row_count * puzzle.column_count),
                 "the terrain differs in size from the board");
+  if (version == "2") {
+    puzzle.can_carry = reader.read_integer(0, 1) == 1;
+    puzzle.thin_walls = parse_thin_walls(puzzle, reader.read_optional_grid(puzzle));
+  }
   for (int count = reader.read_length(1); count > 0; --count) {
-    puzzle.classes.push_back(read_class(reader, puzzle));
+    puzzle.classes.push_back(read_class(reader, puzzle, /*has_stops=*/version == "2"));
   }
   validate_start(puzzle);
+  check_carry(puzzle);
   for (int count = reader.read_length(0); count > 0; --count) {
     puzzle.goals.push_back(read_goal(reader, puzzle));
   }

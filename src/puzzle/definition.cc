@@ -8,7 +8,7 @@ namespace neroli {
 namespace {
 
 constexpr std::array<std::string_view, 2> kKindNames{"sliding", "parking"};
-constexpr std::array<std::string_view, 3> kMetricNames{"step", "slide", "piece"};
+constexpr std::array<std::string_view, 4> kMetricNames{"step", "slide", "piece", "push"};
 constexpr std::array<std::string_view, 4> kEdgeNames{"right", "left", "top", "bottom"};
 
 }  // namespace

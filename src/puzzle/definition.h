@@ -36,6 +36,9 @@ struct PuzzleDefinition {
   std::vector<std::vector<std::string>> interchangeable{};
   bool distinct = false;
   std::map<std::string, std::string> allowed{};
+  std::optional<std::string> thin_walls{};
+  std::map<std::string, std::string> stops{};
+  bool carry = false;
   bool operator==(const PuzzleDefinition&) const = default;
 };
 

@@ -4,6 +4,7 @@
 
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 
 namespace neroli {
 namespace {
@@ -41,10 +42,15 @@ Json encode_class(const Puzzle& puzzle, const PieceClass& piece_class) {
   const auto get_symbol = [&](std::size_t cell) {
     return piece_class.is_cell_allowed[cell] ? '+' : '.';
   };
-  return {{"labels", encode_labels(piece_class)},
-          {"moves_horizontally", piece_class.moves_horizontally},
-          {"moves_vertically", piece_class.moves_vertically},
-          {"allowed", draw_rows(puzzle, get_symbol)}};
+  Json object{{"labels", encode_labels(piece_class)},
+              {"moves_horizontally", piece_class.moves_horizontally},
+              {"moves_vertically", piece_class.moves_vertically},
+              {"allowed", draw_rows(puzzle, get_symbol)}};
+  if (!piece_class.is_stop.empty()) {
+    object["stops"] =
+        draw_rows(puzzle, [&](std::size_t cell) { return piece_class.is_stop[cell] ? '+' : '.'; });
+  }
+  return object;
 }
 
 Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
@@ -88,6 +94,9 @@ Json describe_puzzle(const Puzzle& puzzle, std::span<const Diagnostic> warnings)
                    {"classes", Json::array()},
                    {"goals", Json::array()},
                    {"warnings", Json::array()}};
+  if (const auto grid = format_thin_walls(puzzle))
+    description["thin_walls"] = split_fields(*grid, "\n");
+  if (puzzle.can_carry) description["carry"] = true;
   for (const PieceView& view : list_pieces(puzzle)) {
     description["pieces"].push_back(
         {{"label", view.piece->label},

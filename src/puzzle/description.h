@@ -23,6 +23,9 @@ nlohmann::ordered_json encode_diagnostic(const Diagnostic& diagnostic);
 //   goals:    [{grid, placements: [{class_index, labels, alternatives}], empty_cells}]; a placement
 //             holds if a piece of `labels` covers one list of cells of `alternatives`
 //   warnings: [encode_diagnostic]
+//
+// Only a puzzle that uses them has `thin_walls` (rows of ".", "R", "D" and "+"), `carry`, and in a
+// class `stops` (like `allowed`).
 nlohmann::ordered_json describe_puzzle(const Puzzle& puzzle,
                                        std::span<const Diagnostic> warnings = {});
 

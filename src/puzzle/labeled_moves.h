@@ -13,7 +13,7 @@ namespace neroli {
 // is illegal or is not a single move of the puzzle's metric.
 std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves);
 
-// Returns the move from `anchors` to `destination` with the canonical path, and applies it to
+// Returns the canonical move from `anchors` to `destination`, and applies it to
 // `anchors`. Precondition: `generator` is that of `puzzle`, and there is such a move.
 Move derive_move(const Puzzle& puzzle, ScalarGenerator& generator, PieceAnchors& anchors,
                  const Position& destination);

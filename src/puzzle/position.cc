@@ -181,9 +181,10 @@ std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
 }
 
 bool are_rules_equal(const PieceClass& left, const PieceClass& right) {
-  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically,
-                  left.is_cell_allowed) == std::tie(right.shape, right.moves_horizontally,
-                                                    right.moves_vertically, right.is_cell_allowed);
+  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically, left.is_cell_allowed,
+                  left.is_stop) == std::tie(right.shape, right.moves_horizontally,
+                                            right.moves_vertically, right.is_cell_allowed,
+                                            right.is_stop);
 }
 
 std::vector<std::vector<std::string>> list_class_groups(const Puzzle& puzzle) {

@@ -58,7 +58,7 @@ bool covers_gate(const Puzzle& puzzle, const PieceAnchors& anchors);
 std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
                                                         const PieceAnchors& anchors);
 
-// True if the classes have the same shape, axes and allowed cells.
+// True if the classes have the same shape, axes, allowed cells and stops.
 bool are_rules_equal(const PieceClass& left, const PieceClass& right);
 
 // Returns the key `interchangeable` that goes with format_allowed_masks: one list for each class.

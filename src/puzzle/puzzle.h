@@ -9,7 +9,7 @@
 namespace neroli {
 
 enum class PuzzleKind : std::uint8_t { kSliding, kParking };
-enum class Metric : std::uint8_t { kStep, kSlide, kPiece };
+enum class Metric : std::uint8_t { kStep, kSlide, kPiece, kPush };
 
 // A cell relative to a piece's anchor, which is its first cell in row-major order.
 // `row` is never negative; `column` can be.
@@ -34,6 +34,9 @@ struct PieceClass {
   // outside its `allowed` mask.
   std::vector<bool> is_cell_allowed;
   std::vector<Piece> pieces;  // Ascending by start_anchor.
+  // Indexed by CellIndex: whether a move may end with the anchor there. False for walls. Empty if
+  // the class stops on every other cell.
+  std::vector<bool> is_stop{};
   bool operator==(const PieceClass&) const = default;
 };
 
@@ -53,6 +56,11 @@ struct Goal {
 
 enum class Terrain : std::uint8_t { kFloor, kWall, kGate };
 
+// The thin walls on the edges of one cell.
+using ThinWallSet = std::uint8_t;
+inline constexpr ThinWallSet kRightThinWall = 1;
+inline constexpr ThinWallSet kBottomThinWall = 2;
+
 // A validated puzzle with every default resolved.
 struct Puzzle {
   std::string name;
@@ -63,6 +71,9 @@ struct Puzzle {
   std::vector<Terrain> terrain;     // Indexed by CellIndex.
   std::vector<PieceClass> classes;  // Ascending by the start_anchor of their first piece.
   std::vector<Goal> goals;          // Any one suffices. Empty: enumeration only.
+  // Indexed by CellIndex, without those on the board's border. Empty if there are no others.
+  std::vector<ThinWallSet> thin_walls{};
+  bool can_carry = false;
   bool operator==(const Puzzle&) const = default;
 };
 

@@ -8,6 +8,7 @@
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 #include "puzzle/warnings.h"
 
 namespace neroli {
@@ -21,14 +22,37 @@ struct DeclaredPiece {
   bool moves_horizontally = true;
   bool moves_vertically = true;
   std::vector<bool> mask{};                  // False on walls and outside `allowed`.
+  std::vector<bool> is_stop{};               // As in PieceClass.
   std::optional<std::size_t> group_index{};  // Index into `interchangeable`.
   bool is_named_by_goal = false;
   std::size_t class_index = 0;
 };
 
 bool have_same_rules(const DeclaredPiece& left, const DeclaredPiece& right) {
-  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically, left.mask) ==
-         std::tie(right.shape, right.moves_horizontally, right.moves_vertically, right.mask);
+  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically, left.mask,
+                  left.is_stop) == std::tie(right.shape, right.moves_horizontally,
+                                            right.moves_vertically, right.mask, right.is_stop);
+}
+
+// Precondition: the pieces do not have the same rules.
+const char* describe_difference(const DeclaredPiece& left, const DeclaredPiece& right) {
+  if (left.shape != right.shape) return "shapes";
+  if (left.mask != right.mask) return "allowed masks";
+  return left.is_stop == right.is_stop ? "axes" : "stops";
+}
+
+// Returns one character per cell. Throws PuzzleError for a cell that is not one of `symbols`.
+std::string read_grid_symbols(const CellGrid& grid, std::string_view symbols) {
+  std::string text;
+  for (const std::string& cell : grid.cells) {
+    if (cell.size() != 1 || symbols.find(cell) == std::string_view::npos) {
+      throw PuzzleError(locate_diagnostic(
+          grid, text.size(),
+          fmt::format("{} is not one of {}", quote_text(cell), fmt::join(symbols, " "))));
+    }
+    text += cell;
+  }
+  return text;
 }
 
 // Sorts and deduplicates `goals`, so that equal puzzles have equal canonical forms.
@@ -61,6 +85,8 @@ class Resolver {
     restrict_axes();
     if (is_parking) restrict_vehicle_axes();
     read_masks();
+    read_thin_walls();
+    read_stops();
     read_groups();
     if (is_parking && definition_.goals.empty()) {
       read_target();
@@ -68,6 +94,8 @@ class Resolver {
       read_goal_grids();
     }
     assign_classes();
+    puzzle_.can_carry = definition_.carry;
+    check_carry(puzzle_);
     // Until here, a placement's class_index is an index into pieces_.
     for (Goal& goal : puzzle_.goals) {
       for (GoalPlacement& placement : goal.placements) {
@@ -177,6 +205,52 @@ class Resolver {
     }
   }
 
+  void read_thin_walls() {
+    if (!definition_.thin_walls) return;
+    const CellGrid grid = parse_board_grid("thin_walls", *definition_.thin_walls);
+    puzzle_.thin_walls = parse_thin_walls(puzzle_, read_grid_symbols(grid, kThinWallSymbols));
+    for (const DeclaredPiece& piece : pieces_) {
+      if (const auto cell = find_spanned_wall(puzzle_, piece.shape, piece.cells[0])) {
+        throw PuzzleError(locate_diagnostic(
+            grid, *cell, fmt::format("piece {} spans this thin wall in start", piece.label)));
+      }
+    }
+  }
+
+  void read_stops() {
+    if (!definition_.stops.empty() && puzzle_.metric == Metric::kStep) {
+      throw PuzzleError(
+          "stops",
+          "this key cannot be combined with metric = \"step\", in which a piece stops "
+          "on every cell; use slide, piece or push");
+    }
+    for (const auto& [label, text] : definition_.stops) {
+      DeclaredPiece& piece = pieces_[get_piece_index("stops", label)];
+      const CellGrid grid = parse_board_grid("stops." + label, text);
+      piece.is_stop = parse_stops(puzzle_, read_grid_symbols(grid, "+."));
+      if (grid.cells[piece.cells[0]] == "+") continue;
+      throw PuzzleError(locate_diagnostic(
+          grid, piece.cells[0],
+          fmt::format("piece {} starts with its first cell here, which is not \"+\"", label)));
+    }
+  }
+
+  // Returns the error if a goal cannot have `piece` on `anchor`. `grid` gives its key.
+  [[nodiscard]] std::optional<Diagnostic> find_goal_violation(const CellGrid& grid,
+                                                              const DeclaredPiece& piece,
+                                                              CellIndex anchor) const {
+    if (const auto cell = find_spanned_wall(puzzle_, piece.shape, anchor)) {
+      return locate_diagnostic(
+          grid, *cell,
+          fmt::format("in the goal, piece {} spans a wall of thin_walls", piece.label));
+    }
+    if (piece.is_stop.empty() || piece.is_stop[anchor]) return std::nullopt;
+    return locate_diagnostic(
+        grid, anchor,
+        fmt::format("in the goal, the first cell of piece {0} is not on a \"+\" of stops.{0}",
+                    piece.label));
+  }
+
   void read_groups() {
     constexpr const char* kKey = "interchangeable";
     for (std::size_t index = 0; index < definition_.interchangeable.size(); ++index) {
@@ -189,9 +263,8 @@ class Resolver {
         piece.group_index = index;
         const DeclaredPiece& first = pieces_[get_piece_index(kKey, labels[0])];
         if (have_same_rules(first, piece)) continue;
-        const char* difference = first.mask == piece.mask ? "axes" : "allowed masks";
         throw PuzzleError(kKey, fmt::format("pieces {} and {} have different {}", labels[0], label,
-                                            first.shape == piece.shape ? difference : "shapes"));
+                                            describe_difference(first, piece)));
       }
     }
   }
@@ -261,7 +334,15 @@ class Resolver {
     mark_named_by_goal(index);
     std::vector<CellIndex> anchors;
     for (const std::size_t member : list_group_members(index)) {
-      anchors.push_back(compute_exit_anchor(pieces_[member], edge));
+      const CellIndex anchor = compute_exit_anchor(pieces_[member], edge);
+      if (!find_goal_violation(start_, target, anchor)) anchors.push_back(anchor);
+    }
+    if (anchors.empty()) {
+      const CellIndex anchor = compute_exit_anchor(target, edge);
+      const bool spans_wall = find_spanned_wall(puzzle_, target.shape, anchor).has_value();
+      const CellGrid grid{.key = spans_wall ? "thin_walls" : "stops." + target.label,
+                          .column_count = start_.column_count};
+      throw PuzzleError(find_goal_violation(grid, target, anchor).value());
     }
     std::ranges::sort(anchors);
     anchors.erase(std::unique(anchors.begin(), anchors.end()), anchors.end());
@@ -282,6 +363,8 @@ class Resolver {
     for (const CellIndex cell : cells) {
       if (puzzle_.terrain[cell] == Terrain::kWall) throw make_error(cell, "lies on a wall");
     }
+    if (auto violation = find_goal_violation(grid, pieces_[*index], cells[0]))
+      throw PuzzleError(std::move(*violation));
     mark_named_by_goal(*index);
     return {.class_index = *index, .anchors = {cells[0]}};
   }
@@ -322,7 +405,8 @@ class Resolver {
             .moves_horizontally = piece.moves_horizontally,
             .moves_vertically = piece.moves_vertically,
             .is_cell_allowed = std::move(is_cell_allowed),
-            .pieces = {}};
+            .pieces = {},
+            .is_stop = piece.is_stop};
   }
 
   void assign_classes() {

@@ -10,6 +10,8 @@ namespace neroli {
 struct Move {
   std::string piece;  // A label of the start grid.
   std::string path;   // One letter of U, D, L, R per cell.
+  // The labels of the pieces that `piece` carries or pushes, by first cell before the move.
+  std::vector<std::string> with{};
   bool operator==(const Move&) const = default;
 };
 

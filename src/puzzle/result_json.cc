@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -51,6 +52,10 @@ std::vector<Move> decode_moves(const Json& list) {
                       move["path"].is_string(),
                   "solution", "a list of objects with the strings piece and path");
     moves.push_back({.piece = move["piece"], .path = move["path"]});
+    if (!move.contains("with")) continue;
+    require_field(move["with"].is_array() && std::ranges::all_of(move["with"], &Json::is_string),
+                  "with", "a list of strings");
+    move["with"].get_to(moves.back().with);
   }
   return moves;
 }
@@ -132,8 +137,9 @@ Json encode_estimated_count(std::optional<double> count) {
 Json encode_move(const Move& move) {
   // An initializer list would allocate a temporary array for each member.
   Json::object_t members;
-  members.reserve(2);
+  members.reserve(move.with.empty() ? 2 : 3);
   members.emplace_back("piece", move.piece);
+  if (!move.with.empty()) members.emplace_back("with", move.with);
   members.emplace_back("path", move.path);
   return members;
 }

@@ -25,12 +25,17 @@ DirectionSet get_next_directions(Metric metric, Direction direction);
 // The rules that not all code supports, one bit each. Every generator, reduction and representation
 // declares a RuleSet, and is used only if RuleTable::is_supported_by accepts it.
 using RuleSet = std::uint8_t;
-// Shapes, axes and allowed cells, under any metric.
+// Shapes, axes and allowed cells, under the metrics step, slide and piece.
 inline constexpr RuleSet kBasicRules = 0;
-// Some step between two adjacent placements is illegal, although the class moves along its axis.
+// Thin walls: some step between two sets of allowed cells is illegal, although the class moves
+// along its axis.
 inline constexpr RuleSet kBlockedStepsRule = 1;
 // A piece can pass some anchor on which no move may end.
 inline constexpr RuleSet kStopsRule = 2;
+// A move can translate several pieces: a piece and some in its pocket, or those that it pushes.
+inline constexpr RuleSet kCarryRule = 4;
+inline constexpr RuleSet kPushRule = 8;
+inline constexpr RuleSet kGroupRules = kCarryRule | kPushRule;
 
 // The steps and stops of each class and anchor, on a board without other pieces. All move
 // generation except the reference solver's derives from it. Every step has its reverse.
@@ -60,6 +65,16 @@ class RuleTable {
     return cell_offsets_[class_index];
   }
 
+  // The same for the class's pocket. Empty without `carry`, or if no other piece is small enough.
+  [[nodiscard]] const std::vector<int>& get_pocket_offsets(std::size_t class_index) const {
+    return pockets_[class_index].offsets;
+  }
+
+  // Returns the change of an anchor's CellIndex in one step.
+  [[nodiscard]] int get_step_distance(Direction direction) const {
+    return step_distances_[direction];
+  }
+
   // Returns the class of each element of a Position.
   [[nodiscard]] const std::vector<std::size_t>& get_piece_classes() const { return piece_classes_; }
   [[nodiscard]] std::size_t get_cell_count() const { return cell_count_; }
@@ -69,8 +84,13 @@ class RuleTable {
     return (used_rules_ & ~supported_rules) == 0;
   }
 
+  // Returns true if the puzzle needs any of `rules`.
+  [[nodiscard]] bool uses_rule(RuleSet rules) const { return (used_rules_ & rules) != 0; }
+
   // Returns true if every move changes the parity of the sum of all anchors' rows and columns.
-  [[nodiscard]] bool is_bipartite() const { return metric_ == Metric::kStep; }
+  [[nodiscard]] bool is_bipartite() const {
+    return metric_ == Metric::kStep && !uses_rule(kGroupRules);
+  }
 
   // Returns an upper bound of the moves of any position.
   [[nodiscard]] std::size_t compute_max_move_count() const;
@@ -81,6 +101,11 @@ class RuleTable {
     bool is_stop = false;
   };
 
+  struct Pocket {
+    std::vector<int> offsets;
+    std::size_t max_piece_count = 0;
+  };
+
   [[nodiscard]] const Entry& get_entry(std::size_t class_index, CellIndex anchor) const {
     return entries_[(class_index * cell_count_) + anchor];
   }
@@ -88,6 +113,7 @@ class RuleTable {
     return entries_[(class_index * cell_count_) + anchor];
   }
   void add_entries(const Puzzle& puzzle, std::size_t class_index);
+  void add_pocket(const Puzzle& puzzle, std::size_t class_index);
   void toggle_step(std::size_t class_index, CellIndex anchor, Direction direction);
 
   Metric metric_;
@@ -96,6 +122,7 @@ class RuleTable {
   std::array<int, 4> step_distances_;  // By Direction.
   std::vector<std::size_t> piece_classes_;
   std::vector<std::vector<int>> cell_offsets_;  // By class.
+  std::vector<Pocket> pockets_;                 // By class.
   std::vector<Entry> entries_;                  // By class, then by anchor.
   RuleSet used_rules_ = kBasicRules;
 };

@@ -29,15 +29,19 @@ std::vector<std::string> find_unmoved_pieces(const Puzzle& puzzle, std::span<con
   std::ranges::sort(pieces, {}, [](const PieceView& view) { return view.piece->start_anchor; });
   std::vector<std::string> labels;
   for (const PieceView& view : pieces) {
-    if (std::ranges::find(moves, view.piece->label, &Move::piece) == moves.end()) {
-      labels.push_back(view.piece->label);
-    }
+    const std::string& label = view.piece->label;
+    const auto moves_piece = [&](const Move& move) {
+      return move.piece == label || std::ranges::count(move.with, label) > 0;
+    };
+    if (std::ranges::none_of(moves, moves_piece)) labels.push_back(label);
   }
   return labels;
 }
 
 std::string format_card_move(const Puzzle& puzzle, const Move& move) {
   std::string text = move.piece;
+  for (const std::string& label : move.with) text.append("+").append(label);
+  if (!move.with.empty()) text += ':';
   for (std::size_t begin = 0; begin < move.path.size();) {
     const std::size_t end =
         std::min(move.path.find_first_not_of(move.path[begin], begin), move.path.size());
@@ -45,6 +49,7 @@ std::string format_card_move(const Puzzle& puzzle, const Move& move) {
     text += std::to_string(end - begin);
     begin = end;
   }
+  if (!move.with.empty()) return text;
   for (const PieceClass& piece_class : puzzle.classes) {
     for (const Piece& piece : piece_class.pieces) {
       if (piece.label != move.piece && is_card_move_of(text, piece.label)) {

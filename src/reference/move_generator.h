@@ -2,11 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "puzzle/position.h"
 #include "puzzle/puzzle.h"
+#include "reference/group_rules.h"
 
 namespace neroli::reference {
 
@@ -19,19 +21,16 @@ class MoveGenerator {
   // Calls visit(neighbor) for each Position that is one move away from `position`.
   template <typename Visitor>
   void visit_neighbors(const Position& position, Visitor visit) {
-    mark_pieces(position);
-    for (std::size_t piece_index = 0; piece_index < position.size(); ++piece_index) {
-      find_destinations(piece_index, position[piece_index]);
-      for (std::size_t index = 1; index < destinations_.size(); ++index) {
-        neighbor_ = position;
-        move_piece(neighbor_, piece_index, destinations_[index].anchor);
-        visit(neighbor_);
-      }
-    }
+    visit_moves(position, [&](const Group& group, std::size_t destination_index) {
+      neighbor_ = position;
+      move_group(neighbor_, group, destinations_[destination_index].shift);
+      sort_classes(neighbor_, group);
+      visit(neighbor_);
+    });
   }
 
-  // Returns the move from `anchors` to its neighbor `next`, with the shortest and then
-  // alphabetically first path, and applies it to `anchors`.
+  // Returns the move from `anchors` to its neighbor `next`, with the fewest pieces and the shortest
+  // and then alphabetically first path, and applies it to `anchors`.
   Move apply_move_to(PieceAnchors& anchors, const Position& next);
 
   [[nodiscard]] bool is_goal(const Position& position) const;
@@ -40,8 +39,6 @@ class MoveGenerator {
   [[nodiscard]] std::vector<CellIndex> list_reachable_anchors(std::size_t class_index) const;
 
  private:
-  static constexpr std::array<char, 4> kDirections{'D', 'L', 'R', 'U'};  // Alphabetical.
-  static constexpr std::uint8_t kNoPiece = 255;
   static constexpr CellIndex kNoCell = 0xFFFF;
 
   struct ClassRules {
@@ -52,16 +49,35 @@ class MoveGenerator {
     std::vector<std::array<CellIndex, 4>> steps{};
   };
 
-  // A node of the breadth-first search over one piece's anchors. Element 0 is the origin.
+  // A node of the breadth-first search over one group's translations. Element 0 is the origin.
   struct Destination {
-    CellIndex anchor = 0;
+    int shift = 0;  // Added to each member's anchor.
     std::uint16_t parent_index = 0;
     std::uint8_t direction = 0;
   };
 
+  // Calls visit(group, index) for each move, which ends at destinations_[index].
+  template <typename Visitor>
+  void visit_moves(const PieceAnchors& anchors, Visitor visit) {
+    const auto visit_group = [&](const Group& group) {
+      find_destinations(anchors, group);
+      for (std::size_t index = 1; index < destinations_.size(); ++index) {
+        if (are_on_stops(anchors, group, destinations_[index].shift)) visit(group, index);
+      }
+    };
+    mark_pieces(anchors);
+    for (const Group& group : single_pieces_) visit_group(group);
+    for (const Group& group : group_rules_.list_groups(anchors, occupants_)) visit_group(group);
+  }
+
   void mark_pieces(const PieceAnchors& anchors);
-  void find_destinations(std::size_t piece_index, CellIndex origin);
-  void move_piece(Position& position, std::size_t piece_index, CellIndex anchor) const;
+  void find_destinations(const PieceAnchors& anchors, const Group& group);
+  // Returns the shift after one more step, or nullopt if some member cannot take it.
+  [[nodiscard]] std::optional<int> step_group(const PieceAnchors& anchors, const Group& group,
+                                              int shift, std::size_t direction) const;
+  [[nodiscard]] bool are_on_stops(const PieceAnchors& anchors, const Group& group, int shift) const;
+  static void move_group(PieceAnchors& anchors, const Group& group, int shift);
+  void sort_classes(PieceAnchors& anchors, const Group& group) const;
   [[nodiscard]] bool is_cell_covered(const Position& position, CellIndex cell) const;
   [[nodiscard]] const ClassRules& get_rules(std::size_t piece_index) const {
     return classes_[pieces_[piece_index].class_index];
@@ -70,6 +86,8 @@ class MoveGenerator {
   const Puzzle* puzzle_;
   std::vector<PieceView> pieces_;
   std::vector<ClassRules> classes_;
+  std::vector<Group> single_pieces_;
+  GroupRules group_rules_;
   std::vector<std::uint8_t> occupants_;   // Piece index or kNoPiece, by cell.
   std::vector<std::uint8_t> is_visited_;  // By anchor; all zero between calls.
   std::vector<Destination> destinations_;

@@ -46,9 +46,10 @@ std::string describe_task(const Puzzle& puzzle) {
 
 std::string_view describe_metric(Metric metric) {
   // Indexed by Metric.
-  constexpr std::array kRules{"A move takes one piece one cell.",
-                              "A move slides one piece in a straight line.",
-                              "A move slides one piece along any path."};
+  constexpr std::array kRules{
+      "A move takes one piece one cell.", "A move slides one piece in a straight line.",
+      "A move slides one piece along any path.",
+      "A move slides one piece in a straight line, with the pieces that it pushes."};
   return kRules.at(static_cast<std::size_t>(metric));
 }
 

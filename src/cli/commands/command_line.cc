@@ -113,7 +113,8 @@ class CommandLineParser {
         app, "--format", "NAME",
         "toml, json, fogleman, thinkfun, huarong-dao, grid, csv, car-lines or jimslide",
         [&read](const std::string& text) { read.format = parse_format(text); });
-    add_parsed_option(app, "--metric", "NAME", "What counts as one move: step, slide or piece",
+    add_parsed_option(app, "--metric", "NAME",
+                      "What counts as one move: step, slide, piece or push",
                       [&read](const std::string& text) { read.metric = parse_metric(text); });
     add_parsed_option(app, "--kind", "NAME", "The rules of a bare grid: sliding or parking",
                       [&read](const std::string& text) { read.kind = parse_kind(text); });

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 
 // A set is hashed as the sum of its elements' hashes, which is independent of their order.
 
@@ -46,7 +47,8 @@ class OrientedPuzzle {
     std::uint64_t sum = 0;
     for (const std::uint64_t class_hash : class_hashes_) sum += hash_values(class_hash);
     for (const Goal& goal : puzzle_.goals) sum += hash_goal(goal);
-    return sum;
+    sum += hash_thin_walls();
+    return puzzle_.can_carry ? hash_values(sum) : sum;
   }
 
   [[nodiscard]] std::vector<std::uint64_t> list_anchor_hashes(std::size_t class_index) const {
@@ -82,14 +84,29 @@ class OrientedPuzzle {
     return hash_values(sum);
   }
 
-  // The set of a piece's legal placements stands for its shape, its mask and the terrain.
+  // A thin wall is the pair of cells that it separates. Returns 0 if there is none.
+  [[nodiscard]] std::uint64_t hash_thin_walls() const {
+    std::uint64_t sum = 0;
+    for (std::size_t cell = 0; cell < puzzle_.thin_walls.size(); ++cell) {
+      if ((puzzle_.thin_walls[cell] & kRightThinWall) != 0)
+        sum += hash_values(cell_hashes_[cell] + cell_hashes_[cell + 1]);
+      if ((puzzle_.thin_walls[cell] & kBottomThinWall) != 0)
+        sum += hash_values(cell_hashes_[cell] + cell_hashes_[cell + puzzle_.column_count]);
+    }
+    return sum;
+  }
+
+  // The set of a piece's legal placements stands for its shape, its mask and the terrain. One that
+  // the piece can only pass has another hash.
   [[nodiscard]] std::uint64_t hash_class_rules(const PieceClass& piece_class,
                                                bool is_transposed) const {
     const auto is_allowed = [&](CellIndex cell) { return piece_class.is_cell_allowed[cell]; };
     std::uint64_t sum = 0;
     for (std::size_t anchor = 0; anchor < cell_hashes_.size(); ++anchor) {
       const auto cells = find_covered_cells(puzzle_, piece_class, static_cast<CellIndex>(anchor));
-      if (cells && std::ranges::all_of(*cells, is_allowed)) sum += hash_cells(*cells);
+      if (!cells || !std::ranges::all_of(*cells, is_allowed)) continue;
+      const std::uint64_t hash = hash_cells(*cells);
+      sum += can_rest_on(puzzle_, piece_class, anchor) ? hash : hash_values(hash);
     }
     std::pair axes(piece_class.moves_horizontally, piece_class.moves_vertically);
     if (is_transposed) std::swap(axes.first, axes.second);

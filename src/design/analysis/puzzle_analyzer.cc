@@ -11,14 +11,16 @@
 namespace neroli {
 namespace {
 
-// Omitting a piece's moves leaves a shorter solution, unless a goal can refer to that piece.
+// Omitting a piece's moves leaves a shorter solution, unless a goal can refer to that piece,
+// or other pieces move with it.
 std::vector<std::string> list_removal_candidates(const Puzzle& puzzle, const PuzzleResult& result) {
   std::vector<std::string> labels;
   if (puzzle.goals.empty()) return labels;
+  const bool has_groups = RuleTable(puzzle).uses_rule(kGroupRules);
   for (const PieceView& view : list_pieces(puzzle)) {
     const bool is_moved = result.solution &&
                           std::ranges::count(*result.solution, view.piece->label, &Move::piece) > 0;
-    if (!is_moved || count_goal_placements(puzzle, view.class_index) > 0) {
+    if (!is_moved || has_groups || count_goal_placements(puzzle, view.class_index) > 0) {
       labels.push_back(view.piece->label);
     }
   }

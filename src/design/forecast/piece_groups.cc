@@ -23,6 +23,17 @@ std::optional<int> find_lane(const Puzzle& puzzle, const PieceView& view) {
   return std::nullopt;
 }
 
+std::vector<BoardMask> find_reachable_stops(const Puzzle& puzzle) {
+  const RuleTable rules(puzzle);
+  std::vector<BoardMask> anchors = find_reachable_anchors(puzzle, rules);
+  for (std::size_t index = 0; index < anchors.size(); ++index) {
+    for (CellIndex anchor = 0; anchor != rules.get_cell_count(); ++anchor) {
+      if (!rules.is_stop(rules.get_piece_classes()[index], anchor)) anchors[index].reset(anchor);
+    }
+  }
+  return anchors;
+}
+
 // Returns one ID per piece. Identical pieces of one group receive the union of their `anchors`.
 std::vector<std::size_t> assign_group_ids(const Puzzle& puzzle, std::vector<BoardMask>& anchors) {
   const std::vector<PieceView> pieces = list_pieces(puzzle);
@@ -79,7 +90,7 @@ void count_completions(std::size_t cell_count, PieceGroup& group) {
 }  // namespace
 
 std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
-  std::vector<BoardMask> anchors = find_reachable_anchors(puzzle, RuleTable(puzzle));
+  std::vector<BoardMask> anchors = find_reachable_stops(puzzle);
   const std::vector<std::size_t> group_ids = assign_group_ids(puzzle, anchors);
   const std::vector<PieceView> pieces = list_pieces(puzzle);
   std::map<std::size_t, std::map<CellIndex, std::size_t>> piece_indices;

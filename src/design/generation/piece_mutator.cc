@@ -11,6 +11,7 @@
 #include "design/analysis/puzzle_edit.h"
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 
 namespace neroli {
 namespace {
@@ -44,14 +45,14 @@ std::string find_unused_label(const Puzzle& puzzle) {
   return get_generated_label(index);
 }
 
-void insert_piece(Puzzle& puzzle, const PieceClass& rules, CellIndex anchor) {
+void insert_piece(Puzzle& puzzle, const PieceClass& rules, const Piece& piece) {
   std::size_t index = 0;
   while (index < puzzle.classes.size() && (count_goal_placements(puzzle, index) > 0 ||
                                            !are_rules_equal(puzzle.classes[index], rules))) {
     ++index;
   }
   if (index == puzzle.classes.size()) puzzle.classes.push_back(rules);
-  puzzle.classes[index].pieces.push_back({find_unused_label(puzzle), anchor});
+  puzzle.classes[index].pieces.push_back(piece);
   sort_pieces(puzzle);
 }
 
@@ -112,13 +113,17 @@ bool PieceMutator::add_piece(Puzzle& puzzle, std::mt19937_64& random) const {
         return is_empty[cell] && rules.is_cell_allowed[cell];
       };
       const auto cells = find_covered_cells(puzzle, rules, anchor);
-      if (cells && std::ranges::all_of(*cells, is_free)) placements.emplace_back(&rules, anchor);
+      if (cells && std::ranges::all_of(*cells, is_free) && can_rest_on(puzzle, rules, anchor))
+        placements.emplace_back(&rules, anchor);
     }
   }
   if (placements.empty() || list_pieces(puzzle).size() == kMaxPieceCount) return false;
   const auto [rules, anchor] = placements[random() % placements.size()];
-  insert_piece(puzzle, *rules, anchor);
-  return true;
+  const std::string label = find_unused_label(puzzle);
+  insert_piece(puzzle, *rules, {label, anchor});
+  if (!find_oversized_pocket(puzzle)) return true;
+  puzzle = remove_piece(std::move(puzzle), label).value();
+  return false;
 }
 
 void PieceMutator::mutate_pieces(Puzzle& puzzle, std::mt19937_64& random) const {

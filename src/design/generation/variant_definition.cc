@@ -3,6 +3,7 @@
 #include "design/analysis/puzzle_edit.h"
 #include "design/generation/generator.h"
 #include "puzzle/position.h"
+#include "puzzle/rule_keys.h"
 
 namespace neroli {
 namespace {
@@ -58,6 +59,7 @@ PuzzleDefinition define_variant(PuzzleDefinition definition, const Puzzle& varia
   definition.vertical.clear();
   definition.interchangeable.clear();
   definition.allowed = format_allowed_masks(variant, get_start_position(variant));
+  definition.stops = format_stop_masks(variant);
   for (std::size_t index = 0; index < variant.classes.size(); ++index) {
     define_class(variant, index, definition);
   }

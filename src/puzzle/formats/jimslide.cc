@@ -115,6 +115,9 @@ struct PieceType {
   std::vector<CellOffset> offsets{};
   bool is_x_locked = false;
   bool is_y_locked = false;
+  std::optional<int> x_step{};
+  std::optional<int> y_step{};
+  CellOffset first_start{};  // The first cell of the first piece.
   std::vector<std::string> labels{};
   std::set<CellOffset> goal_anchors{};
 };
@@ -144,15 +147,11 @@ class Interpreter {
     } else if (keyword == "locky") {
       get_type(arguments[0]).is_y_locked = true;
     } else if (keyword == "put") {
-      PieceType& type = get_type(arguments[0]);
-      type.labels.push_back(choose_label(command.label));
-      draw_piece(start_, type, arguments, type.labels.back());
+      put_piece(command);
     } else if (keyword == "win") {
       add_goal_condition(arguments);
-    } else if (arguments[1] != 1) {
-      throw PuzzleError("", fmt::format("{} with a step of {} is not supported: a piece can stop "
-                                        "on every cell",
-                                        keyword, arguments[1]));
+    } else {
+      set_step(keyword, get_type(arguments[0]), arguments[1]);
     }
   }
 
@@ -162,6 +161,7 @@ class Interpreter {
     for (const auto& [number, type] : types_) {
       if (type.labels.size() > 1) definition.interchangeable.push_back(type.labels);
       for (const std::string& label : type.labels) {
+        if (type.x_step > 1 || type.y_step > 1) definition.stops[label] = format_stop_mask(type);
         if (type.is_x_locked && type.is_y_locked) {
           definition.allowed[label] = format_start_mask(type);
         } else if (type.is_x_locked || type.is_y_locked) {
@@ -183,6 +183,45 @@ class Interpreter {
     dimension = size;
     start_ = make_empty_grid("start", start_.row_count, start_.column_count);
     goal_ = make_empty_grid("goal", start_.row_count, start_.column_count);
+  }
+
+  static void set_step(std::string_view keyword, PieceType& type, int step) {
+    if (step < 1)
+      throw PuzzleError("", fmt::format("{} is {}; expected at least 1", keyword, step));
+    std::optional<int>& type_step = keyword == "xstep" ? type.x_step : type.y_step;
+    if (type_step.value_or(step) != step) {
+      throw PuzzleError("", fmt::format("{} of this type is already {}", keyword, *type_step));
+    }
+    type_step = step;
+  }
+
+  static bool is_stop(const PieceType& type, CellOffset cell) {
+    return (cell.column - type.first_start.column) % type.x_step.value_or(1) == 0 &&
+           (cell.row - type.first_start.row) % type.y_step.value_or(1) == 0;
+  }
+
+  void put_piece(const Command& command) {
+    const std::vector<int>& arguments = command.arguments;
+    PieceType& type = get_type(arguments[0]);
+    type.labels.push_back(choose_label(command.label));
+    draw_piece(start_, type, arguments, type.labels.back());
+    const CellOffset offset = std::ranges::min(type.offsets);
+    const CellOffset start{.row = arguments[2] + offset.row,
+                           .column = arguments[1] + offset.column};
+    if (type.labels.size() == 1) type.first_start = start;
+    if (is_stop(type, start)) return;
+    throw PuzzleError(
+        "", fmt::format("pieces {} and {} of type {} have different stops: their distance is not a "
+                        "multiple of xstep and ystep",
+                        type.labels.front(), type.labels.back(), arguments[0]));
+  }
+
+  [[nodiscard]] std::string format_stop_mask(const PieceType& type) const {
+    CellGrid mask = start_;
+    for (int cell = 0; cell < std::ssize(mask.cells); ++cell)
+      mask.cells[cell] =
+          is_stop(type, {cell / mask.column_count, cell % mask.column_count}) ? '+' : '.';
+    return format_grid_text(mask);
   }
 
   void draw_wall(int row, int column) { draw_cell(start_, row, column, "#"); }

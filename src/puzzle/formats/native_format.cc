@@ -30,6 +30,19 @@ std::vector<std::string> read_labels(const std::string& key, const json& value) 
   return labels;
 }
 
+bool read_boolean(const std::string& key, const json& value) {
+  require_type(key, value, value.is_boolean(), "true or false");
+  return value.get<bool>();
+}
+
+std::map<std::string, std::string> read_mask_table(const std::string& key, const json& value) {
+  require_type(key, value, value.is_object(), "a table from label to mask grid");
+  std::map<std::string, std::string> masks;
+  for (const auto& [label, mask] : value.items())
+    masks[label] = read_grid_value(fmt::format("{}.{}", key, label), mask);
+  return masks;
+}
+
 // Reads any key but `goal`, whose structure depends on `start`.
 void read_key(const std::string& key, const json& value, PuzzleDefinition& definition) {
   if (key == "name") {
@@ -52,13 +65,15 @@ void read_key(const std::string& key, const json& value, PuzzleDefinition& defin
     require_type(key, value, value.is_array(), "a list of lists of labels");
     for (const json& group : value) definition.interchangeable.push_back(read_labels(key, group));
   } else if (key == "distinct") {
-    require_type(key, value, value.is_boolean(), "true or false");
-    definition.distinct = value.get<bool>();
+    definition.distinct = read_boolean(key, value);
   } else if (key == "allowed") {
-    require_type(key, value, value.is_object(), "a table from label to mask grid");
-    for (const auto& [label, mask] : value.items()) {
-      definition.allowed[label] = read_grid_value("allowed." + label, mask);
-    }
+    definition.allowed = read_mask_table(key, value);
+  } else if (key == "thin_walls") {
+    definition.thin_walls = read_grid_value(key, value);
+  } else if (key == "stops") {
+    definition.stops = read_mask_table(key, value);
+  } else if (key == "carry") {
+    definition.carry = read_boolean(key, value);
   }
 }
 
@@ -157,7 +172,10 @@ nlohmann::ordered_json encode_definition(const PuzzleDefinition& definition) {
   if (!definition.vertical.empty()) object["vertical"] = definition.vertical;
   if (!definition.interchangeable.empty()) object["interchangeable"] = definition.interchangeable;
   if (definition.distinct) object["distinct"] = true;
+  if (definition.thin_walls) object["thin_walls"] = *definition.thin_walls;
+  if (definition.carry) object["carry"] = true;
   if (!definition.allowed.empty()) object["allowed"] = definition.allowed;
+  if (!definition.stops.empty()) object["stops"] = definition.stops;
   return object;
 }
 

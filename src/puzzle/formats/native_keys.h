@@ -16,9 +16,10 @@
 
 namespace neroli {
 
-inline constexpr std::array<std::string_view, 12> kNativeKeys{
-    "name", "kind",       "metric",   "start",           "goal",     "target",
-    "exit", "horizontal", "vertical", "interchangeable", "distinct", "allowed"};
+inline constexpr std::array<std::string_view, 15> kNativeKeys{
+    "name",     "kind",    "metric",     "start",    "goal",
+    "target",   "exit",    "horizontal", "vertical", "interchangeable",
+    "distinct", "allowed", "thin_walls", "stops",    "carry"};
 
 inline std::string describe_unknown_key(std::string_view key) {
   return fmt::format("unknown key {}; the keys are {}", quote_text(key),

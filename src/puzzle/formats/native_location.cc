@@ -15,7 +15,8 @@ using nlohmann::json;
 // Returns the path of the value that `key` of a diagnostic names.
 std::vector<std::string> convert_key_to_path(const json& object, const std::string& key) {
   if (key.empty()) return {find_unknown_key(object).value_or("")};
-  if (key.starts_with("allowed.")) return {"allowed", key.substr(key.find('.') + 1)};
+  if (const std::size_t dot = key.find('.'); dot != std::string::npos)
+    return {key.substr(0, dot), key.substr(dot + 1)};
   if (key.starts_with("goal[")) {
     return {"goal", std::to_string(std::stoul(key.substr(key.find('[') + 1)) - 1)};
   }

@@ -28,8 +28,9 @@ std::size_t skip_string(std::string_view text, std::size_t index) {
 }
 
 // toml++ recurses once per component of a dotted key, without a limit, so a key with thousands of
-// components overflows the stack. A puzzle needs at most one dot per piece (allowed.A).
+// components overflows the stack. A puzzle needs at most two dots per piece (allowed.A, stops.A).
 void check_key_depth(std::string_view text) {
+  constexpr std::size_t kMaxDotCount = 2 * kMaxPieceCount;
   std::size_t dot_count = 0;
   std::size_t index = 0;
   while ((index = text.find_first_of(".#\"'", index)) != std::string_view::npos) {
@@ -37,10 +38,10 @@ void check_key_depth(std::string_view text) {
       index = text.find('\n', index);
     } else if (text[index] != '.') {
       index = skip_string(text, index);
-    } else if (++dot_count > kMaxPieceCount) {
+    } else if (++dot_count > kMaxDotCount) {
       throw PuzzleError("", fmt::format("invalid TOML: more than {} dots are outside of strings; "
                                         "enclose each grid in triple quotes",
-                                        kMaxPieceCount));
+                                        kMaxDotCount));
     } else {
       ++index;
     }

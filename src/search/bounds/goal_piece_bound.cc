@@ -45,7 +45,7 @@ std::vector<MoveBound> compute_empty_board_distances(const RuleTable& rules,
       std::optional<CellIndex> anchor = rules.take_step(class_index, origin, direction);
       for (; anchor; anchor = rules.take_step(class_index, *anchor, direction)) {
         visit_anchor(*anchor, distance);
-        if (metric != Metric::kSlide) break;
+        if (metric != Metric::kSlide && metric != Metric::kPush) break;
       }
     }
   }
@@ -54,8 +54,9 @@ std::vector<MoveBound> compute_empty_board_distances(const RuleTable& rules,
 
 class GoalPieceEvaluator final : public BoundEvaluator {
  public:
-  GoalPieceEvaluator(const PositionSpace& space, const std::vector<ClassDistances>& classes)
-      : space_(space), classes_(classes) {}
+  GoalPieceEvaluator(const PositionSpace& space, const std::vector<ClassDistances>& classes,
+                     bool is_additive)
+      : space_(space), classes_(classes), is_additive_(is_additive) {}
 
   void evaluate_keys(std::span<const KeyWord> keys, std::span<MoveBound> bounds) override {
     const std::size_t word_count = space_.get_key_word_count();
@@ -73,19 +74,22 @@ class GoalPieceEvaluator final : public BoundEvaluator {
            position.subspan(distances.first_piece_index, distances.piece_count))
         least = std::min(least, distances.by_anchor[anchor]);
       if (least == kInfiniteBound) return kInfiniteBound;
-      sum += least;
+      sum = is_additive_ ? sum + least : std::max<int>(sum, least);
     }
     return static_cast<MoveBound>(std::min(sum, kInfiniteBound - 1));
   }
 
   const PositionSpace& space_;
   const std::vector<ClassDistances>& classes_;
+  bool is_additive_;
 };
 
 class GoalPieceBound final : public LowerBound {
  public:
   GoalPieceBound(const Puzzle& puzzle, const RuleTable& rules, const PositionSpace& space)
-      : space_(space), cell_count_(rules.get_cell_count()) {
+      : space_(space),
+        cell_count_(rules.get_cell_count()),
+        is_additive_(!rules.uses_rule(kGroupRules)) {
     std::size_t piece_index = 0;
     for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
       const std::size_t piece_count = puzzle.classes[class_index].pieces.size();
@@ -105,12 +109,13 @@ class GoalPieceBound final : public LowerBound {
   }
 
   [[nodiscard]] std::unique_ptr<BoundEvaluator> create_evaluator() const override {
-    return std::make_unique<GoalPieceEvaluator>(space_, classes_);
+    return std::make_unique<GoalPieceEvaluator>(space_, classes_, is_additive_);
   }
 
  private:
   const PositionSpace& space_;
   std::size_t cell_count_;
+  bool is_additive_;  // The move of a group can bring several pieces nearer to their goals.
   std::vector<ClassDistances> classes_;
 };
 

@@ -168,6 +168,7 @@ class PairAnalysis {
 
 std::optional<std::vector<BoardMask>> find_anchors_by_fact_pairs(const Puzzle& puzzle,
                                                                  const RuleTable& rules) {
+  if (!rules.is_supported_by(kFactPairRules)) return std::nullopt;
   PairAnalysis analysis(puzzle, rules);
   if (!analysis.find_fixed_point()) return std::nullopt;
   std::vector<BoardMask> anchors;

@@ -57,10 +57,12 @@ std::vector<BoardMask> find_reachable_anchors(const Puzzle& puzzle, const RuleTa
     ranges.push_back({view.class_index, shape, shape << anchor, {}, {anchor}});
     fixed_cells |= ranges.back().fixed_cells;
   }
+  // Two pieces that block each other can move as a group.
+  const bool can_block = !rules.uses_rule(kGroupRules);
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     for (PieceRange& range : ranges) {
       fixed_cells ^= range.fixed_cells;
-      has_grown |= extend_range(rules, fixed_cells, range);
+      has_grown |= extend_range(rules, can_block ? fixed_cells : BoardMask(), range);
       fixed_cells ^= range.fixed_cells;
     }
   }

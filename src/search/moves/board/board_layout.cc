@@ -159,7 +159,8 @@ class BoardPlanner {
       for (const Region& region : regions_[index]) add_class(index, region);
     }
     // With one empty cell, the only step that can follow a step of the same piece is its reverse.
-    if (layout_.count_empty_cells() == 1) layout_.metric = Metric::kStep;
+    if (layout_.count_empty_cells() == 1 && !rules_.uses_rule(kGroupRules))
+      layout_.metric = Metric::kStep;
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
     if (!layout_.is_bit_sliced) {
