@@ -516,7 +516,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorReply"}
   schemas:
-    Metric: {type: string, enum: [step, slide, piece]}
+    Metric: {type: string, enum: [step, slide, piece, push]}
     Histogram: {type: array, items: {type: integer, format: int64}}
     Records:
       type: array
@@ -581,6 +581,9 @@ components:
         interchangeable: {type: array, items: {$ref: "#/components/schemas/Labels"}}
         distinct: {type: boolean}
         allowed: {type: object, additionalProperties: {$ref: "#/components/schemas/Grid"}}
+        thin_walls: {$ref: "#/components/schemas/Grid"}
+        stops: {type: object, additionalProperties: {$ref: "#/components/schemas/Grid"}}
+        carry: {type: boolean}
     Submission:
       type: object
       description: Has `puzzle` or `text`. The other keys are those of `POST /v1/jobs`.
@@ -619,6 +622,9 @@ components:
         column_count: {type: integer}
         walls: {type: array, items: {type: integer}}
         gates: {type: array, items: {type: integer}}
+        right_thin_walls: {type: array, items: {type: integer}, description: The cells left of a thin wall.}
+        bottom_thin_walls: {type: array, items: {type: integer}, description: The cells above a thin wall.}
+        carry: {type: boolean}
         pieces:
           type: array
           items:
@@ -633,6 +639,10 @@ components:
               closed_cells:
                 type: array
                 description: The cells, other than walls, that the piece cannot cover.
+                items: {type: integer}
+              stops:
+                type: array
+                description: Where a move may end with the piece's first cell. Absent if anywhere.
                 items: {type: integer}
               color: {type: string, description: "As in the images: `#rrggbb`."}
         exits:
@@ -821,6 +831,10 @@ components:
       required: [piece, path]
       properties:
         piece: {type: string}
+        with:
+          type: array
+          description: The pieces that `piece` carries or pushes, by first cell. Absent if none.
+          items: {type: string}
         path: {type: string, pattern: "^[UDLR]+$"}
     Statistics:
       type: object

@@ -91,7 +91,7 @@ TEST(CanonicalFormTest, RejectsEveryTruncation) {
 
 TEST(CanonicalFormTest, RejectsEachKindOfCorruption) {
   const std::vector<std::array<std::string, 3>> cases{
-      {"puzzle 1", "puzzle 2", "version"},
+      {"puzzle 1", "puzzle 3", "version"},
       {"2 3", "33 3", "out of range"},
       {"2 3", "3 3", "terrain differs"},
       {"+++..+", "+++..", "mask differs"},

@@ -14,6 +14,7 @@
 #include <set>
 
 #include "puzzle/formats/puzzle_file.h"
+#include "puzzle/rule_keys.h"
 #include "puzzle/scalar_generator.h"
 #include "random_rules.h"
 #include "search/moves/position_space.h"
@@ -156,6 +157,26 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnRandomPuzzlesOfEveryFormatKey) {
   for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     check_puzzle(generate_random_puzzle(seed), 20'000);
+  }
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnRandomPuzzlesWithRuleKeys) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_random_rule_puzzle(seed), 10'000);
+  }
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesWithGroups) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Puzzle puzzle = seed % 4 == 0 ? generate_tile_puzzle(seed) : generate_unbounded_puzzle(seed);
+    puzzle.can_carry = true;
+    if (seed % 2 == 0 || find_oversized_pocket(puzzle)) {
+      puzzle.can_carry = false;
+      puzzle.metric = Metric::kPush;
+    }
+    check_puzzle(puzzle, 5'000);
   }
 }
 

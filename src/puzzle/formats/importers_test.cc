@@ -179,11 +179,22 @@ TEST(JimSlideTest, DistinguishesTypesOfEqualShapeAndFixesDoublyLockedOnes) {
   EXPECT_THAT(ScalarGenerator(locked).list_steps(get_start_position(locked)), IsEmpty());
 }
 
+TEST(JimSlideTest, StepsBecomeStopsOfTheFirstCellAroundItsStart) {
+  const Puzzle expected = resolve_puzzle({.start = "......\n..A...\n.AA...\n......",
+                                          .stops = {{"A", "......\n+.+.+.\n......\n+.+.+."}}})
+                              .puzzle;
+  EXPECT_EQ(parse_puzzle("xsize: 6\nysize: 4\npiece: 1 (0,1) (1,1) (1,0)\nput: 1 (1,1)\n"
+                         "xstep: 1 2\nystep: 1 2\n"),
+            expected);
+}
+
 TEST(JimSlideTest, NamesTheLineAndCauseOfEachError) {
   const std::string prefix = "xsize: 3\nysize: 2\npiece: 1 (0,0)\nput: 1 (0,0)\n";
   EXPECT_THAT(parse_error("xsize: 3"), HasSubstr("no ysize line"));
   for (const auto& [line, expected] : std::map<std::string, std::string>{
-           {"xstep: 1 2", "line 5: xstep with a step of 2 is not supported"},
+           {"xstep: 1 0", "line 5: xstep is 0; expected at least 1"},
+           {"ystep: 1 2\nystep: 1 3", "line 6: ystep of this type is already 2"},
+           {"put: 1 (1,1)\nxstep: 1 2", "line 5: pieces A and B of type 1 have different stops"},
            {"put: 2 (1,1)", "line 5: piece type 2 is not defined"},
            {"put: 1 (0,0)", R"(line 5: "B" overlaps "A")"},
            {"put: 1 (1)", R"(line 5: expected "put: TYPE)"},

@@ -10,6 +10,7 @@
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
+#include "puzzle/rule_keys.h"
 #include "puzzle/scalar_generator.h"
 #include "reference/solver.h"
 
@@ -37,6 +38,20 @@ std::vector<Shape> list_sliding_shapes() {
           {{0, 0}, {1, -1}}};
 }
 
+// Small shapes first, then those with pockets, of which the disconnected ones can interlock.
+std::vector<Shape> list_pocket_shapes() {
+  return {{{0, 0}},
+          {{0, 0}, {0, 1}},
+          {{0, 0}, {1, 0}},
+          {{0, 0}, {0, 2}},
+          {{0, 0}, {2, 0}},
+          {{0, 0}, {0, 3}},
+          {{0, 0}, {1, -1}, {1, 1}},
+          {{0, 0}, {0, 1}, {2, 0}, {2, 1}},
+          {{0, 0}, {0, 2}, {1, 0}, {1, 1}, {1, 2}},
+          {{0, 0}, {0, 1}, {1, 0}, {2, 0}, {2, 1}}};
+}
+
 struct LotFamily {
   std::array<int, 4> bounds;  // Minimum and maximum row count, then column count.
   int min_covered_percent;
@@ -61,7 +76,71 @@ class Generator {
     return complete_definition();
   }
 
+  // Each bit of `keys` selects a rule: thin walls, stops, `carry`, and in its place the push
+  // metric.
+  PuzzleDefinition generate_rule_definition(unsigned keys) && {
+    has_rule_keys_ = true;
+    const bool has_stops = (keys & 2) != 0;
+    definition_.carry = (keys & 12) == 4;
+    draw_rules(!definition_.carry && draw_chance(25));
+    if (has_stops && definition_.metric == Metric::kStep) definition_.metric = Metric::kSlide;
+    if ((keys & 8) != 0) definition_.metric = Metric::kPush;
+    if (definition_.carry || draw_chance(40)) shapes_ = list_pocket_shapes();
+    if (!definition_.carry && draw_chance(40)) {
+      const BoardSize size = draw_chance(80) ? BoardSize::kSmall : BoardSize::kMedium;
+      draw_dimensions(size);
+      fill_board(size);
+    } else {
+      irregular_percent_ = definition_.carry ? 70 : 30;
+      draw_grid({2, 5, 4, 6});
+      scatter_cars(draw_integer(30, 75));
+    }
+    if ((keys & 1) != 0) draw_thin_walls();
+    if (has_stops) draw_stops();
+    return complete_definition();
+  }
+
  private:
+  void draw_thin_walls() {
+    const int wall_percent = draw_integer(4, 25);
+    CellGrid walls = grid_;
+    for (std::size_t cell = 0; cell < walls.cells.size(); ++cell) {
+      const auto draw_wall = [&](std::size_t neighbor) {
+        const bool is_inside_piece = neighbor < grid_.cells.size() &&
+                                     is_piece_label(grid_.cells[cell]) &&
+                                     grid_.cells[neighbor] == grid_.cells[cell];
+        return !is_inside_piece && draw_chance(wall_percent);
+      };
+      const ThinWallSet right_wall = draw_wall(cell + 1) ? kRightThinWall : 0;
+      const ThinWallSet bottom_wall = draw_wall(cell + grid_.column_count) ? kBottomThinWall : 0;
+      walls.cells[cell] = kThinWallSymbols[right_wall | bottom_wall];
+    }
+    definition_.thin_walls = format_grid_text(walls);
+  }
+
+  // Several pieces share a mask, so that they can be identical.
+  void draw_stops() {
+    for (int mask_count = draw_integer(1, 2); mask_count > 0; --mask_count) {
+      CellGrid mask = grid_;
+      for (std::string& cell : mask.cells) cell = draw_chance(60) ? '+' : '.';
+      std::vector<std::string> labels;
+      for (std::size_t index = 0; index < labels_.size(); ++index) {
+        if (!draw_chance(40)) continue;
+        labels.push_back(labels_[index]);
+        mask.cells[piece_cells_[index].front()] = '+';
+      }
+      for (const std::string& label : labels) definition_.stops[label] = format_grid_text(mask);
+    }
+  }
+
+  void fill_pocket(int anchor, const Shape& shape) {
+    for (const CellOffset offset : compute_pocket(shape)) {
+      if (!draw_chance(70)) continue;
+      try_place_piece(anchor + (offset.row * grid_.column_count) + offset.column,
+                      shapes_[draw_chance(70) ? 0 : 1], /*has_token_labels=*/true);
+    }
+  }
+
   void draw_rules(bool is_parking) {
     is_parking_ = is_parking;
     if (is_parking_) definition_.kind = PuzzleKind::kParking;
@@ -74,7 +153,7 @@ class Generator {
     draw_axes();
     draw_masks();
     draw_groups();
-    if (is_parking_ && draw_chance(65)) {
+    if (is_parking_ && !has_rule_keys_ && draw_chance(65)) {
       draw_target();
     } else if (is_parking_ || draw_chance(90)) {
       draw_goals();
@@ -120,20 +199,21 @@ class Generator {
     return shape;
   }
 
-  void try_place_piece(int anchor, const Shape& shape, bool has_token_labels) {
+  bool try_place_piece(int anchor, const Shape& shape, bool has_token_labels) {
     std::vector<CellIndex> cells;
     for (const CellOffset offset : shape) {
       const int row = (anchor / grid_.column_count) + offset.row;
       const int column = (anchor % grid_.column_count) + offset.column;
-      if (row >= grid_.row_count || column < 0 || column >= grid_.column_count) return;
+      if (row >= grid_.row_count || column < 0 || column >= grid_.column_count) return false;
       cells.push_back(static_cast<CellIndex>((row * grid_.column_count) + column));
-      if (grid_.cells[cells.back()] != ".") return;
+      if (grid_.cells[cells.back()] != ".") return false;
     }
     const std::size_t index = labels_.size();
     labels_.push_back(has_token_labels ? fmt::format("p{}", index)
                                        : std::string(1, static_cast<char>('A' + index)));
     for (const CellIndex cell : cells) grid_.cells[cell] = labels_.back();
     piece_cells_.push_back(std::move(cells));
+    return true;
   }
 
   // Tiles the board with pieces and walls, around a few empty cells. The empty cells of a large
@@ -176,7 +256,9 @@ class Generator {
     while (labels_.empty() || std::ranges::count(grid_.cells, ".") > empty_count) {
       std::size_t anchor = draw_index(grid_.cells.size());
       while (grid_.cells[anchor] != ".") anchor = draw_index(grid_.cells.size());
-      try_place_piece(static_cast<int>(anchor), draw_shape(), /*has_token_labels=*/true);
+      const Shape shape = draw_shape();
+      if (try_place_piece(static_cast<int>(anchor), shape, /*has_token_labels=*/true))
+        fill_pocket(static_cast<int>(anchor), shape);
     }
   }
 
@@ -236,6 +318,13 @@ class Generator {
     ScalarGenerator generator(puzzle);
     PieceAnchors anchors = get_start_position(puzzle);
     for (int count = draw_integer(10, 150); count > 0; --count) {
+      if (has_rule_keys_) {
+        const std::span<const GroupMove> moves = generator.find_moves(anchors);
+        if (moves.empty()) break;
+        const GroupMove move = moves[draw_index(moves.size())];
+        for (const PieceIndex member : move.members) anchors[member] += move.distance;
+        continue;
+      }
       const std::vector<PieceStep> steps = generator.list_steps(anchors);
       if (steps.empty()) break;
       const PieceStep step = steps[draw_index(steps.size())];
@@ -294,6 +383,7 @@ class Generator {
   std::vector<Shape> shapes_ = list_sliding_shapes();
   PuzzleDefinition definition_;
   bool is_parking_ = false;
+  bool has_rule_keys_ = false;
   int irregular_percent_ = 0;
   CellGrid grid_;
   std::vector<std::string> labels_;
@@ -332,6 +422,18 @@ PuzzleDefinition generate_random_definition(std::uint64_t seed, BoardSize size) 
       size == BoardSize::kSmall ? kMinMoves[random() % kMinMoves.size()] : 0;
   return draw_until_accepted(seed, {min_positions, max_positions, min_moves},
                              [&] { return Generator(random()).generate_definition(size); });
+}
+
+PuzzleDefinition generate_random_rule_definition(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto keys = static_cast<unsigned>(1 + (seed % 11));
+  const std::uint64_t min_positions = random() % 12 == 0 ? 1 : 30;
+  return draw_until_accepted(seed, {min_positions, 2000, random() % 4},
+                             [&] { return Generator(random()).generate_rule_definition(keys); });
+}
+
+Puzzle generate_random_rule_puzzle(std::uint64_t seed) {
+  return resolve_puzzle(generate_random_rule_definition(seed)).puzzle;
 }
 
 Puzzle generate_random_lot(std::uint64_t seed) {

@@ -5,7 +5,8 @@
 #include "puzzle/definition.h"
 #include "puzzle/puzzle.h"
 
-// Seeded random puzzles for tests. Together they use every key of the format and every metric. A
+// Seeded random puzzles for tests. Together they use every key of the format and every metric, but
+// only generate_random_rule_definition has thin walls, stops, `carry` and the push metric. A
 // seed gives the same puzzle on every platform. Each has at most kMaxRandomPositionCount positions,
 // and most have 20 to 2,000.
 
@@ -31,5 +32,9 @@ Puzzle generate_random_puzzle(std::uint64_t seed);
 // Returns a parking puzzle with scattered cars, from sparse to nearly full, and up to 32 cells
 // long.
 Puzzle generate_random_lot(std::uint64_t seed);
+
+// Returns a puzzle with one or more of thin walls, stops, and `carry` or the push metric.
+PuzzleDefinition generate_random_rule_definition(std::uint64_t seed);
+Puzzle generate_random_rule_puzzle(std::uint64_t seed);
 
 }  // namespace neroli
