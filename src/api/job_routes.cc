@@ -15,6 +15,7 @@
 #include "jobs/record_validation.h"
 #include "puzzle/formats/native_location.h"
 #include "puzzle/result_json.h"
+#include "render/panels.h"
 #include "render/svg.h"
 
 namespace neroli {
@@ -324,7 +325,7 @@ void serve_job_puzzle(const ApiCallPointer& call) {
 
 void serve_start_image(const ApiCallPointer& call) {
   serve_boards(
-      call, [](const Job&, const Puzzle& puzzle) { return puzzle.goals.size(); },
+      call, [](const Job&, const Puzzle& puzzle) { return count_start_panels(puzzle) - 1; },
       [](const Job& job) { return render_start_svg(decode_job_puzzle(job)); });
 }
 

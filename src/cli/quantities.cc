@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
+#include <cmath>
 #include <map>
 #include <string>
 
@@ -43,6 +44,34 @@ double parse_positive_seconds(std::string_view text, double max_value) {
     return seconds;
   throw InputError(fmt::format("expected a number of seconds above 0 and up to {}, found {}",
                                max_value, quote_text(text)));
+}
+
+double parse_millimeters(std::string_view text) {
+  double length = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), length);
+  const std::string_view unit(end, text.end());
+  if (error == std::errc() && length >= 0 && std::isfinite(length)) {
+    if (unit.empty() || unit == "mm") return length;
+    if (unit == "in") return length * 25.4;
+  }
+  throw InputError(fmt::format("{} is not a length such as 3mm or 0.125in", quote_text(text)));
+}
+
+std::pair<double, double> parse_millimeter_size(std::string_view text, double min_side) {
+  const std::size_t separator_index = text.find('x');
+  if (separator_index == std::string_view::npos) {
+    throw InputError(
+        fmt::format("{} is not a size such as 63x88mm or 2.5x3.5in", quote_text(text)));
+  }
+  // A unit at the end applies to both numbers.
+  std::string width_text(text.substr(0, separator_index));
+  if (text.ends_with("in") && width_text.find_first_of("im") == std::string::npos)
+    width_text += "in";
+  const double width = parse_millimeters(width_text);
+  const double height = parse_millimeters(text.substr(separator_index + 1));
+  if (width < min_side || height < min_side)
+    throw InputError(fmt::format("each side needs at least {} mm", min_side));
+  return {width, height};
 }
 
 }  // namespace neroli::cli

@@ -27,5 +27,16 @@ TEST(QuantitiesTest, ParsesOnlyDecimalCountsInRange) {
   }
 }
 
+TEST(QuantitiesTest, ParsesSizesInMillimetersAndInches) {
+  EXPECT_EQ(parse_millimeter_size("63x88", 30), std::pair(63.0, 88.0));
+  EXPECT_EQ(parse_millimeter_size("63.5x88mm", 30), std::pair(63.5, 88.0));
+  EXPECT_EQ(parse_millimeter_size("2x4in", 30), std::pair(50.8, 101.6));
+  EXPECT_EQ(parse_millimeter_size("63mmx4in", 30), std::pair(63.0, 101.6));
+  for (const char* text :
+       {"", "63", "x", "63x", "29x88", "-63x88", "63x88cm", "infx88", "nanx88"}) {
+    EXPECT_THROW(parse_millimeter_size(text, 30), InputError) << text;
+  }
+}
+
 }  // namespace
 }  // namespace neroli::cli

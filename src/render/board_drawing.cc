@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 
 namespace neroli {
 namespace {
@@ -101,11 +102,12 @@ std::string format_class_label(const PieceClass& piece_class) {
 
 }  // namespace
 
-BoardDrawing::BoardDrawing(Canvas& canvas, const Puzzle& puzzle)
+BoardDrawing::BoardDrawing(Canvas& canvas, const Puzzle& puzzle, PieceColors piece_colors)
     : canvas_(canvas),
       puzzle_(puzzle),
       pieces_(list_pieces(puzzle)),
       class_colors_(choose_class_colors(puzzle)),
+      piece_colors_(std::move(piece_colors)),
       exits_(find_board_exits(puzzle)) {}
 
 void BoardDrawing::draw_position(const PieceAnchors& anchors) const {
@@ -152,8 +154,36 @@ void BoardDrawing::draw_goal(const Goal& goal) const {
       draw_destination(piece_class, anchor);
     }
   }
+  draw_crosses(goal.empty_cells);
+}
+
+void BoardDrawing::draw_allowed_cells(std::size_t class_index) const {
+  draw_terrain();
+  const PieceClass& piece_class = puzzle_.classes[class_index];
+  std::vector<Polyline> squares;
+  std::vector<CellIndex> closed_cells;
+  for (std::size_t index = 0; index < puzzle_.terrain.size(); ++index) {
+    const auto cell = static_cast<CellIndex>(index);
+    if (piece_class.is_cell_allowed[cell]) {
+      squares.push_back(
+          trace_span(get_cell_center(cell), get_cell_center(cell), kCellSize / 2 - 3));
+    } else if (puzzle_.terrain[cell] != Terrain::kWall) {
+      closed_cells.push_back(cell);
+    }
+  }
+  canvas_.draw_path(squares,
+                    {.fill = get_piece_color(class_index, format_class_label(piece_class))});
+  draw_crosses(closed_cells);
+}
+
+Color BoardDrawing::get_piece_color(std::size_t class_index, const std::string& label) const {
+  const auto entry = piece_colors_.find(label);
+  return entry == piece_colors_.end() ? class_colors_[class_index] : entry->second;
+}
+
+void BoardDrawing::draw_crosses(const std::vector<CellIndex>& cells) const {
   std::vector<Polyline> crosses;
-  for (const CellIndex cell : goal.empty_cells) {
+  for (const CellIndex cell : cells) {
     for (const CellOffset diagonal : {CellOffset{1, 1}, CellOffset{1, -1}}) {
       const Point center = get_cell_center(cell);
       crosses.push_back({shift_point(center, diagonal, -7), shift_point(center, diagonal, 7)});
@@ -218,7 +248,7 @@ void BoardDrawing::draw_piece(std::size_t class_index, const std::string& label,
                          first, shift_point(first, diagonal, kCellSize), kPieceRadius)}
                    : trace_blocks(piece_class.shape, first);
   // The outline is the same shape with a wider stroke, under the body.
-  const Color color = class_colors_[class_index];
+  const Color color = get_piece_color(class_index, label);
   canvas_.draw_path(body, {.fill = color, .stroke = kMutedTextColor, .stroke_width = 10});
   canvas_.draw_path(body, {.fill = color, .stroke = color, .stroke_width = 8});
 

@@ -17,7 +17,7 @@ inline constexpr double kBoardMargin = 15;
 // `canvas` and `puzzle` must outlive the object.
 class BoardDrawing {
  public:
-  BoardDrawing(Canvas& canvas, const Puzzle& puzzle);
+  BoardDrawing(Canvas& canvas, const Puzzle& puzzle, PieceColors piece_colors);
 
   void draw_position(const PieceAnchors& anchors) const;
 
@@ -31,7 +31,12 @@ class BoardDrawing {
   // each cell that must be empty.
   void draw_goal(const Goal& goal) const;
 
+  // Fills the cells that the class may cover with its color, and crosses out the others.
+  void draw_allowed_cells(std::size_t class_index) const;
+
  private:
+  [[nodiscard]] Color get_piece_color(std::size_t class_index, const std::string& label) const;
+  void draw_crosses(const std::vector<CellIndex>& cells) const;
   [[nodiscard]] Point get_cell_center(CellIndex cell) const;
   void draw_terrain() const;
   void draw_exit(const BoardExit& exit) const;
@@ -42,6 +47,7 @@ class BoardDrawing {
   const Puzzle& puzzle_;
   std::vector<PieceView> pieces_;
   std::vector<Color> class_colors_;
+  PieceColors piece_colors_;
   std::vector<BoardExit> exits_;
 };
 

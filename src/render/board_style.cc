@@ -14,6 +14,16 @@ constexpr Color kTargetColor = 0xf0705a;
 constexpr std::array<Color, 8> kShapeColors = {0xd4bea2, 0x9cc3e4, 0xf0cd78, 0xa8d3a1,
                                                0x90d2cc, 0xcfd787, 0xc7b4e3, 0xb9c0cd};
 
+std::set<std::size_t> collect_named_classes(const Puzzle& puzzle) {
+  std::set<std::size_t> named_classes;
+  for (const Goal& goal : puzzle.goals) {
+    for (const GoalPlacement& placement : goal.placements) {
+      named_classes.insert(placement.class_index);
+    }
+  }
+  return named_classes;
+}
+
 }  // namespace
 
 ShapeExtent measure_shape_extent(const std::vector<CellOffset>& shape) {
@@ -23,17 +33,32 @@ ShapeExtent measure_shape_extent(const std::vector<CellOffset>& shape) {
   return {row_count, column_count, row_count * column_count - static_cast<int>(shape.size())};
 }
 
-std::vector<Color> choose_class_colors(const Puzzle& puzzle) {
-  std::set<std::size_t> named_classes;
-  for (const Goal& goal : puzzle.goals) {
-    for (const GoalPlacement& placement : goal.placements) {
-      named_classes.insert(placement.class_index);
-    }
+std::optional<std::size_t> find_target_class(const Puzzle& puzzle) {
+  const std::set<std::size_t> named_classes = collect_named_classes(puzzle);
+  return named_classes.size() == 1 ? std::optional(*named_classes.begin()) : std::nullopt;
+}
+
+std::vector<std::size_t> list_masked_classes(const Puzzle& puzzle) {
+  const std::set<std::size_t> named_classes = collect_named_classes(puzzle);
+  std::vector<std::size_t> class_indices;
+  for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
+    const auto is_default = [&](Terrain terrain, bool is_allowed) {
+      return is_allowed || terrain == Terrain::kWall ||
+             (terrain == Terrain::kGate && !named_classes.contains(index));
+    };
+    const std::vector<bool>& mask = puzzle.classes[index].is_cell_allowed;
+    if (!std::equal(puzzle.terrain.begin(), puzzle.terrain.end(), mask.begin(), is_default))
+      class_indices.push_back(index);
   }
+  return class_indices;
+}
+
+std::vector<Color> choose_class_colors(const Puzzle& puzzle) {
+  const std::optional<std::size_t> target_index = find_target_class(puzzle);
   std::vector<Color> colors;
   std::map<std::vector<CellOffset>, int> class_counts;  // Classes of one shape differ in color.
   for (const PieceClass& piece_class : puzzle.classes) {
-    if (named_classes.size() == 1 && named_classes.contains(colors.size())) {
+    if (target_index == colors.size()) {
       colors.push_back(kTargetColor);
       continue;
     }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "puzzle/definition.h"
@@ -18,7 +21,16 @@ struct ShapeExtent {
 
 [[nodiscard]] ShapeExtent measure_shape_extent(const std::vector<CellOffset>& shape);
 
-// Returns the color of each class. If the goals name only one class, it is red. The others are
+// By label. A piece without an entry has the color of its class.
+using PieceColors = std::map<std::string, Color>;
+
+// Returns the index of the only class that the goals name, if there is exactly one.
+[[nodiscard]] std::optional<std::size_t> find_target_class(const Puzzle& puzzle);
+
+// Returns the indices of the classes whose `allowed` mask closes a cell that would be open to them.
+[[nodiscard]] std::vector<std::size_t> list_masked_classes(const Puzzle& puzzle);
+
+// Returns the color of each class. That of find_target_class is red. The others are
 // colored by shape, so that a kind of piece has the same color in every puzzle of a pack.
 [[nodiscard]] std::vector<Color> choose_class_colors(const Puzzle& puzzle);
 

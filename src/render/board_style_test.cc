@@ -41,5 +41,16 @@ TEST(BoardStyleTest, ColorsDoNotDependOnClassOrder) {
   EXPECT_EQ(std::set(colors.begin(), colors.end()).size(), 3);
 }
 
+TEST(BoardStyleTest, ListsOnlyTheMasksThatCloseAnOtherwiseOpenCell) {
+  const auto list_classes = [](const std::string& masks) {
+    return list_masked_classes(
+        parse_toml_puzzle("start = ['AB.-', '...#']\ngoal = ['...A', '....']\n" + masks).puzzle);
+  };
+  EXPECT_THAT(list_classes(""), testing::IsEmpty());
+  EXPECT_THAT(list_classes("allowed.B = ['+++.', '+++.']"), testing::IsEmpty());
+  EXPECT_THAT(list_classes("allowed.A = ['+++.', '+++.']"), testing::ElementsAre(0));
+  EXPECT_THAT(list_classes("allowed.B = ['++++', '.+++']"), testing::ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace neroli

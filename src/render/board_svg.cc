@@ -33,7 +33,7 @@ void check_sheet_size(const Puzzle& puzzle, std::size_t count, std::string_view 
 }  // namespace
 
 std::string render_start_svg(const Puzzle& puzzle) {
-  check_sheet_size(puzzle, puzzle.goals.size(), "goals");
+  check_sheet_size(puzzle, count_start_panels(puzzle) - 1, "goals and masks");
   return render_sheet(puzzle, fmt::format("{} × {} cells", puzzle.row_count, puzzle.column_count),
                       list_start_panels(puzzle, /*includes_goals=*/true));
 }
@@ -41,7 +41,8 @@ std::string render_start_svg(const Puzzle& puzzle) {
 std::size_t estimate_solution_svg_bytes(const Puzzle& puzzle, std::size_t move_count) {
   SvgCanvas canvas({}, 0);
   const std::size_t heading_bytes = canvas.get_byte_count();
-  draw_panels(canvas, puzzle, list_start_panels(puzzle, /*includes_goals=*/false), {}, {});
+  const Panel start{"Start", get_start_position(puzzle)};
+  draw_panels(canvas, puzzle, {&start, 1}, {}, {});
   constexpr std::size_t kArrowBytes = 200;
   return heading_bytes + (move_count + 1) * (canvas.get_byte_count() - heading_bytes + kArrowBytes);
 }

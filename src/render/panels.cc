@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
+#include <map>
 
 #include "puzzle/labeled_moves.h"
 #include "puzzle/solution.h"
@@ -30,9 +32,33 @@ void draw_panel_board(const BoardDrawing& drawing, const Panel& panel) {
     } else {
       drawing.draw_target_destination();
     }
+  } else if (const auto* goal = std::get_if<Goal>(&panel.board)) {
+    drawing.draw_goal(*goal);
   } else {
-    drawing.draw_goal(std::get<Goal>(panel.board));
+    drawing.draw_allowed_cells(std::get<AllowedCells>(panel.board).class_index);
   }
+}
+
+// Appends a Board for each distinct `mask` of the classes, captioned with all labels that have it.
+template <typename Board>
+void append_mask_panels(const Puzzle& puzzle, const std::vector<std::size_t>& class_indices,
+                        std::vector<bool> PieceClass::* mask, std::string_view title,
+                        std::vector<Panel>& panels) {
+  std::map<std::vector<bool>, std::size_t> panel_indices;
+  for (const std::size_t class_index : class_indices) {
+    const PieceClass& piece_class = puzzle.classes[class_index];
+    const auto [entry, is_new] = panel_indices.try_emplace(piece_class.*mask, panels.size());
+    if (is_new) panels.push_back({std::string(title), Board{class_index}});
+    for (const Piece& piece : piece_class.pieces)
+      panels[entry->second].caption += " " + piece.label;
+  }
+}
+
+std::vector<Panel> list_rule_panels(const Puzzle& puzzle) {
+  std::vector<Panel> panels;
+  append_mask_panels<AllowedCells>(puzzle, list_masked_classes(puzzle),
+                                   &PieceClass::is_cell_allowed, "Open to", panels);
+  return panels;
 }
 
 }  // namespace
@@ -45,7 +71,12 @@ std::vector<Panel> list_start_panels(const Puzzle& puzzle, bool includes_goals) 
         {goal_count == 1 ? "Goal" : fmt::format("Goal {} of {}", index + 1, goal_count),
          puzzle.goals[index]});
   }
+  std::ranges::move(list_rule_panels(puzzle), std::back_inserter(panels));
   return panels;
+}
+
+std::size_t count_start_panels(const Puzzle& puzzle) {
+  return 1 + puzzle.goals.size() + list_rule_panels(puzzle).size();
 }
 
 std::vector<Panel> list_solution_panels(const Puzzle& puzzle, std::span<const Move> solution) {
@@ -87,8 +118,8 @@ PanelLayout plan_panel_layout(const Puzzle& puzzle, std::size_t panel_count,
 }
 
 void draw_panels(Canvas& canvas, const Puzzle& puzzle, std::span<const Panel> panels,
-                 const PanelLayout& layout, Point origin) {
-  const BoardDrawing drawing(canvas, puzzle);
+                 const PanelLayout& layout, Point origin, const PieceColors& piece_colors) {
+  const BoardDrawing drawing(canvas, puzzle, piece_colors);
   const double caption_height = layout.has_captions ? kCaptionHeight : 0;
   const Point first_board{origin.x + layout.scale * kBoardMargin,
                           origin.y + layout.scale * (caption_height + kBoardMargin)};

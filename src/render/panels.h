@@ -7,19 +7,27 @@
 
 #include "puzzle/position.h"
 #include "puzzle/puzzle.h"
+#include "render/board_style.h"
 #include "render/canvas.h"
 
 // Captioned boards, arranged in rows.
 namespace neroli {
 
+// The cells that the pieces of a class may cover.
+struct AllowedCells {
+  std::size_t class_index = 0;
+};
+
 struct Panel {
   std::string caption;
-  std::variant<PieceAnchors, Goal> board;
+  std::variant<PieceAnchors, Goal, AllowedCells> board;
   std::optional<Move> next_move{};  // Only with PieceAnchors.
 };
 
-// Returns the start and either every goal or none.
+// Returns the start, either every goal or none, and each distinct `allowed` mask.
 [[nodiscard]] std::vector<Panel> list_start_panels(const Puzzle& puzzle, bool includes_goals);
+// With the goals.
+[[nodiscard]] std::size_t count_start_panels(const Puzzle& puzzle);
 
 // Returns each move with the position before it, and then the last position.
 // Throws InputError if a move is illegal.
@@ -53,6 +61,6 @@ struct PanelConstraints {
 
 // `origin` is the top left corner of the first panel.
 void draw_panels(Canvas& canvas, const Puzzle& puzzle, std::span<const Panel> panels,
-                 const PanelLayout& layout, Point origin);
+                 const PanelLayout& layout, Point origin, const PieceColors& piece_colors = {});
 
 }  // namespace neroli

@@ -11,7 +11,8 @@
 // Letter paper, and in which the puzzle's name and labels are escaped text.
 namespace neroli {
 
-// Draws the start position and the goals. Throws InputError if the document would exceed 150 MB.
+// Draws the start position, the goals and the masks. Throws InputError if the document would exceed
+// 150 MB.
 [[nodiscard]] std::string render_start_svg(const Puzzle& puzzle);
 
 // Returns the approximate size of render_solution_svg's document, at the cost of drawing one board.

@@ -31,6 +31,23 @@ std::string format_move_quantity(std::uint64_t move_count) {
   return fmt::format("{} move{}", move_count, move_count == 1 ? "" : "s");
 }
 
+std::vector<std::string> wrap_words(Canvas& canvas, std::span<const std::string> words,
+                                    const TextStyle& style, double max_width) {
+  std::vector<std::string> lines;
+  double line_width = 0;
+  for (const std::string& word : words) {
+    const std::string suffix = "  " + word;
+    line_width += canvas.measure_text_width(suffix, style);
+    if (!lines.empty() && line_width <= max_width) {
+      lines.back() += suffix;
+      continue;
+    }
+    lines.push_back(word);
+    line_width = canvas.measure_text_width(word, style);
+  }
+  return lines;
+}
+
 void draw_scaled_text(Canvas& canvas, Point origin, std::string_view text, TextStyle style,
                       double max_width) {
   const double width = canvas.measure_text_width(text, style);

@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 from xml.etree import ElementTree
 
 from support import (
@@ -15,6 +16,8 @@ from support import (
 )
 
 LOTS = REPOSITORY / "examples" / "lots.txt"
+EASY_LOT = "oooooooooBooAAoBoooooooooooooooooooo"
+WHITE = "ffffff"
 
 
 class ImageTest(CommandTest):
@@ -54,6 +57,14 @@ class ImageTest(CommandTest):
         paths = self.run_neroli("render", LOTS).stdout.split()
         self.assertEqual(paths[1::3], [f"lots-{line}-solution.svg" for line in (2, 3, 4)])
 
+    def test_start_shows_each_distinct_mask(self):
+        allowed = {"A": ["++.", "..."], "B": ["++.", "..."], "C": ["...", "+++"]}
+        self.write_file("p.json", json.dumps({"start": ["AB.", "CD."], "allowed": allowed}))
+        self.run_neroli("render", "p.json", "--start-only")
+        texts = ElementTree.parse(self.directory / "p-start.svg").iterfind(".//{*}text")
+        captions = [text.text for text in texts if text.text.startswith("Open to")]
+        self.assertEqual(captions, ["Open to A B", "Open to C"])
+
     def test_name_with_noncharacters_is_well_formed(self):
         puzzle = self.write_file("p.json", json.dumps({"name": "a\ufffe\uffffé", "start": "A."}))
         for path in self.run_neroli("render", puzzle).stdout.split():
@@ -76,7 +87,7 @@ class BookletTest(CommandTest):
         self.assertEqual(self.render_booklet(*paths).stdout, "b.pdf\n")
         pages = self.extract_text().split("\f")[:-1]
         for text in (
-            "Advanced · 25 moves",
+            "Expert · 25 moves",
             "Master · 81 moves",
             "Unsolvable",
             "6. lots:4",
@@ -85,6 +96,63 @@ class BookletTest(CommandTest):
             self.assertIn(text, pages[0])
         self.assertIn("Cards · page 2", pages[1])
         self.assertEqual("".join(pages[2:]).count("Solved"), 6)
+
+    def read_pixels(self, page_number):
+        """Returns a function from a point, in millimeters, to its color."""
+        command = f"pdftoppm -r 254 -f {page_number} -l {page_number} b.pdf".split()
+        image = subprocess.check_output(command, cwd=self.directory)
+        _, size, _, pixels = image.split(b"\n", 3)
+        width = int(size.split()[0])
+        return lambda x, y: pixels[3 * (round(10 * y) * width + round(10 * x)) :][:3].hex()
+
+    def test_tiers_come_from_the_pack_or_divide_its_range(self):
+        self.render_booklet(LOTS, "--tiers", "Easy,Medium,Hard")
+        tiers = re.findall(r"(\w+) · (\d+) moves", self.extract_text())
+        self.assertEqual(tiers, [("Hard", "22"), ("Medium", "20"), ("Easy", "16")])
+        pack = self.write_file("pack.csv", f"Tier,board\nGrün) Tj,{EASY_LOT}\n,{EASY_LOT}")
+        self.render_booklet(pack, "--solutions", "none")
+        lines = [line for line in self.extract_text().splitlines() if "2 moves" in line]
+        self.assertEqual(lines, ["Grün) Tj · 2 moves", "2 moves"])
+
+    def test_solutions_are_text_or_absent(self):
+        [job] = self.run_json("solve", HUARONG_DAO)
+        for options in (["--solutions", "text"], ["--solutions", "none", "--backs", "solution"]):
+            self.render_booklet(HUARONG_DAO, *options)
+            _, page, _ = self.extract_text("-layout").split("\f")
+            moves = re.findall(r"\b[A-J](?:[UDLR]\d)+\b(?! moves)", page)
+            self.assertEqual(moves, job["card_notation"])
+        self.render_booklet(HUARONG_DAO, "--solutions", "none")
+        self.assertEqual(self.extract_text().count("\f"), 1)
+
+    def test_backs_follow_each_page_with_mirrored_columns(self):
+        self.render_booklet(LOTS, LOTS, LOTS, "--start-only", "--backs", "plain")
+        pages = self.extract_text("-layout").split("\f")[:-1]
+        self.assertEqual(
+            [page.split("Backs")[0].split() for page in pages[1::2]],
+            [["2", "1", "4", "3", "6", "5"], ["8", "7", "9"]],
+        )
+
+    def test_card_has_its_size_and_bleed(self):
+        for paper, center_x, center_y in (("a4", 105, 148.5), ("letter", 107.95, 139.7)):
+            options = ("--card-size", "5x6in", "--bleed", "4", "--paper", paper)
+            self.render_booklet(PARKING, "--start-only", *options)
+            get_color = self.read_pixels(1)
+            left, top = center_x - 63.5, center_y - 76.2
+            frame_color = get_color(left + 1, top + 1)
+            self.assertNotEqual(frame_color, WHITE)
+            self.assertEqual(get_color(left - 3.7, top - 3.7), frame_color)
+            self.assertEqual(get_color(left - 4.3, center_y), WHITE)
+            mark_colors = {get_color(left + offset, top - 8) for offset in (-0.1, 0, 0.1)}
+            self.assertNotEqual(mark_colors, {WHITE})
+            self.assertEqual(get_color(left + 1, top - 8), WHITE)
+
+    def test_each_physical_piece_has_its_own_color(self):
+        puzzle = self.write_file("p.json", '{"start": ["AB", "AB"]}')
+        for scheme, expected_color_count in (("shape", 1), ("piece", 2)):
+            options = ("--card-size", "150x200", "--colors", scheme)
+            self.render_booklet(puzzle, "--start-only", *options)
+            get_color = self.read_pixels(1)
+            self.assertEqual(len({get_color(x, 157) for x in (91, 105)}), expected_color_count)
 
     def test_every_move_is_inside_the_margins(self):
         corridor = "\n".join(["." * 32, "#" * 31 + ".", "." * 32] + ["#" * 32] * 29)
@@ -118,6 +186,11 @@ class BookletTest(CommandTest):
         for arguments, expected_text in (
             ([ragged], "ragged.toml"),
             (["--paper", "a5"], "letter"),
+            (["--card-size", "200x200"], "at most 190x277 mm"),
+            (["--card-size", "63"], "63x88"),
+            (["--bleed", "3"], "--card-size"),
+            (["--tiers", ","], "--tiers"),
+            (["--backs", "solution", "--start-only"], "--start-only"),
             (["--font", ragged], "TrueType"),
         ):
             process = self.render_booklet(PARKING, *arguments, expected_status=2)

@@ -13,6 +13,7 @@
 #include "jobs/job.h"
 #include "puzzle/definition.h"
 #include "puzzle/representation_kind.h"
+#include "puzzle/text.h"
 
 namespace neroli::cli {
 namespace {
@@ -39,6 +40,15 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, Integer& v
   return add_parsed_option(app, name, "N", help, [=, &value](const std::string& text) {
     value = static_cast<Integer>(parse_count(text, min_value, max_value));
   });
+}
+
+// Adds an option whose text is a key of `choices`, in any case.
+template <typename Value>
+CLI::Option* add_choice_option(CLI::App& app, const std::string& name, Value& value,
+                               const std::map<std::string, Value>& choices, const char* help) {
+  return add_parsed_option(app, name, "NAME", help,
+                           [choices, &value](const std::string& text) { value = choices.at(text); })
+      ->transform(CLI::IsMember(choices, CLI::ignore_case));
 }
 
 // An unset shell variable must not silently select an option's default.
@@ -291,19 +301,57 @@ class CommandLineParser {
     render.add_flag("--start-only", options_.draws_start_only, "Draw only the start; do not solve");
     add_connection_options(render);
     render.add_option("-o,--output", options_.output_path, "The directory of the SVG files");
-    CLI::Option* booklet =
+    add_booklet_options(render);
+  }
+
+  void add_booklet_options(CLI::App& render) {
+    constexpr double kMinCardMillimeters = 30;
+    BookletOptions& booklet = options_.booklet;
+    CLI::Option* path_option =
         add_parsed_option(render, "--booklet", "FILE.pdf", "Write cards and solutions as one PDF",
                           [this](const std::string& path) { options_.booklet_path = path; });
-    add_parsed_option(render, "--paper", "NAME", "The booklet's paper (default: a4)",
-                      [this](const std::string& name) {
-                        options_.booklet.pdf.paper = name == "letter" ? kLetterPaper : kA4Paper;
+    CLI::Option* size_option = add_parsed_option(
+        render, "--card-size", "WxH", "Such as 63x88 (mm) or 2.5x3.5in; adds bleed and crop marks",
+        [&booklet](const std::string& text) {
+          const auto [width, height] = parse_millimeter_size(text, kMinCardMillimeters);
+          booklet.card_size = {width * kPointsPerMillimeter, height * kPointsPerMillimeter};
+        });
+    add_parsed_option(render, "--bleed", "LENGTH", "The color beyond each cut (default: 3mm)",
+                      [&booklet](const std::string& text) {
+                        booklet.bleed = parse_millimeters(text) * kPointsPerMillimeter;
                       })
-        ->transform(CLI::IsMember({"a4", "letter"}, CLI::ignore_case))
-        ->needs(booklet);
-    add_parsed_option(render, "--font", "FILE.ttf", "The booklet's font (default: DejaVu Sans)",
-                      [this](const std::string& path) { options_.booklet.pdf.font_file = path; })
-        ->check(CLI::ExistingFile)
-        ->needs(booklet);
+        ->needs(size_option);
+    for (CLI::Option* option :
+         {size_option,
+          add_choice_option(render, "--paper", booklet.pdf.paper,
+                            {{"a4", kA4Paper}, {"letter", kLetterPaper}},
+                            "The paper (default: a4)"),
+          add_choice_option(render, "--solutions", booklet.solution_style,
+                            {{"diagrams", SolutionStyle::kDiagrams},
+                             {"text", SolutionStyle::kText},
+                             {"none", SolutionStyle::kNone}},
+                            "The pages of solutions (default: diagrams)"),
+          add_choice_option(render, "--backs", booklet.card_back,
+                            {{"none", CardBack::kNone},
+                             {"plain", CardBack::kPlain},
+                             {"solution", CardBack::kSolution}},
+                            "Card backs, for duplex printing on the long edge (default: none)"),
+          add_choice_option(render, "--colors", booklet.color_scheme,
+                            {{"shape", ColorScheme::kByShape}, {"piece", ColorScheme::kByPiece}},
+                            "One color per shape (default) or per physical piece"),
+          add_parsed_option(render, "--tiers", "NAME,...",
+                            "Divide a pack without a tier column into these, the easiest first",
+                            [&booklet](const std::string& text) {
+                              const std::vector<std::string_view> names = split_fields(text, ",");
+                              if (names.empty()) throw InputError("the list has no name");
+                              booklet.tier_names.assign(names.begin(), names.end());
+                            })
+              ->check(check_utf8),
+          add_parsed_option(render, "--font", "FILE.ttf", "The font (default: DejaVu Sans)",
+                            [&booklet](const std::string& path) { booklet.pdf.font_file = path; })
+              ->check(CLI::ExistingFile)}) {
+      option->needs(path_option);
+    }
   }
 
   std::array<CLI::Option*, 3> add_filter_options(CLI::App& app) {

@@ -180,7 +180,7 @@ std::vector<ImagePaths> choose_image_paths(const std::vector<PuzzleEntry>& entri
 }
 
 void write_card_images(const BookletCard& card, const ImagePaths& paths) {
-  const auto& [puzzle, result] = card;
+  const auto& [puzzle, result, tier] = card;
   const auto& [start_path, solution_path, histogram_path] = paths;
   const std::string start_image = render_start_svg(puzzle);
   const bool has_solution = result && result->solution;
@@ -197,7 +197,7 @@ void write_card_images(const BookletCard& card, const ImagePaths& paths) {
 }
 
 void write_booklet_file(const std::vector<BookletCard>& cards, const Options& options) {
-  const PdfDocument booklet = render_booklet(cards, options.booklet.pdf);
+  const PdfDocument booklet = render_booklet(cards, options.booklet);
   write_output_file(options.booklet_path, booklet.bytes);
   if (booklet.missing_characters.empty()) return;
   print_warning(
@@ -211,6 +211,8 @@ ExitStatus run_render(const Options& parsed_options) {
   const bool has_job_ids = are_job_ids(parsed_options.paths);
   const Options options =
       has_job_ids ? resolve_job_options(parsed_options) : separate_result_path(parsed_options);
+  if (options.draws_start_only && options.booklet.card_back == CardBack::kSolution)
+    throw InputError("--start-only excludes --backs solution");
   std::optional<SolverSession> session;
   if (has_job_ids || (options.result_path.empty() && !options.draws_start_only))
     session.emplace(options);
@@ -221,9 +223,9 @@ ExitStatus run_render(const Options& parsed_options) {
   std::vector<BookletCard> cards;
   for (const PuzzleEntry& entry : entries) {
     if (!entry.parsed) return ExitStatus::kBadInput;
-    if (!options.booklet_path.empty()) check_card_goals(entry.parsed->puzzle);
-    cards.push_back({entry.parsed->puzzle});
+    cards.push_back({.puzzle = entry.parsed->puzzle, .tier = entry.tier});
   }
+  if (!options.booklet_path.empty()) check_booklet(cards, options.booklet);
   check_output_is_no_input(options, options.booklet_path);
   // A bad directory must be reported before the search, which can take minutes.
   const std::filesystem::path output_directory = options.output_path;
