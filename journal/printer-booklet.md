@@ -17,6 +17,9 @@ The pack therefore decides: labels count if each has one shape throughout, and o
 **Masks on their own boards.** Marks inside the start's cells would be under the pieces, which leave 2 of 20 units at a cell's edge.
 A board per distinct mask shrinks the start, but stays legible with any number of masks.
 
+**Groups.** A group has one outline and one arrow from its front. An arrow per member was not built: in a pushed row, each
+head would cover the next piece's label.
+
 **Sheets.** A crop mark margin of 7 mm fits six cards of 63 × 88 mm with 3 mm of bleed on A4; one of 10 mm would fit four.
 
 ## What looking at the pages found

@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kFrameWidth = 5;
 constexpr double kPieceRadius = 13;  // From a cell's center to the path that a wide stroke rounds.
+constexpr double kThinWallWidth = 7;
+constexpr Color kGroupColor = 0x1747c9;
 constexpr Color kWallColor = 0x4b463e;
 constexpr Color kFloorColor = 0xfaf8f3;
 constexpr Color kGridColor = 0xe2dccd;
@@ -37,6 +39,24 @@ Polyline trace_span(Point first, Point last, double radius) {
 Polyline trace_arrowhead(Point tip, CellOffset step, double length) {
   return {tip, shift_point(tip, step, -length, 0.8 * length),
           shift_point(tip, step, -length, -0.8 * length)};
+}
+
+Polyline trace_cell_edge(Point center, CellOffset step) {
+  return {shift_point(center, step, kCellSize / 2, -kCellSize / 2),
+          shift_point(center, step, kCellSize / 2, kCellSize / 2)};
+}
+
+// Returns the outer edges of `shape`, which is ascending.
+std::vector<Polyline> trace_outline(const std::vector<CellOffset>& shape, Point anchor_center) {
+  std::vector<Polyline> edges;
+  for (const CellOffset cell : shape) {
+    for (const CellOffset step : kEdgeSteps) {
+      const CellOffset neighbor{cell.row + step.row, cell.column + step.column};
+      if (std::ranges::binary_search(shape, neighbor)) continue;
+      edges.push_back(trace_cell_edge(shift_point(anchor_center, cell, kCellSize), step));
+    }
+  }
+  return edges;
 }
 
 // Returns boxes that cover `shape`: one for each 1x1, 1x2, 2x1 and 2x2 block.
@@ -115,6 +135,7 @@ void BoardDrawing::draw_position(const PieceAnchors& anchors) const {
   for (std::size_t index = 0; index < pieces_.size(); ++index) {
     draw_piece(pieces_[index].class_index, pieces_[index].piece->label, anchors[index]);
   }
+  draw_thin_walls();
 }
 
 void BoardDrawing::draw_target_destination() const {
@@ -128,11 +149,22 @@ void BoardDrawing::draw_target_destination() const {
 void BoardDrawing::draw_move_arrow(const PieceAnchors& anchors, const Move& move) const {
   constexpr double kHeadLength = 14;
   constexpr double kLabelClearance = 13;
-  const auto piece = std::ranges::find_if(
-      pieces_, [&](const PieceView& view) { return view.piece->label == move.piece; });
+  std::vector<CellOffset> moved_cells;  // From the board's first cell.
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
+    const std::string& label = pieces_[index].piece->label;
+    if (label != move.piece && std::ranges::find(move.with, label) == move.with.end()) continue;
+    for (const CellIndex cell :
+         get_covered_cells(puzzle_, *pieces_[index].piece_class, anchors[index])) {
+      moved_cells.push_back({cell / puzzle_.column_count, cell % puzzle_.column_count});
+    }
+  }
+  std::ranges::sort(moved_cells);
+  if (!move.with.empty()) {
+    canvas_.draw_path(trace_outline(moved_cells, get_cell_center(0)),
+                      {.stroke = kGroupColor, .stroke_width = 5});
+  }
   CellOffset step = get_letter_step(move.path.front());
-  Point point = find_front_center(piece->piece_class->shape,
-                                  get_cell_center(anchors[piece - pieces_.begin()]), step);
+  Point point = find_front_center(moved_cells, get_cell_center(0), step);
   Polyline shaft = {shift_point(point, step, kLabelClearance)};
   for (const char letter : move.path) {
     step = get_letter_step(letter);
@@ -155,6 +187,7 @@ void BoardDrawing::draw_goal(const Goal& goal) const {
     }
   }
   draw_crosses(goal.empty_cells);
+  draw_thin_walls();
 }
 
 void BoardDrawing::draw_allowed_cells(std::size_t class_index) const {
@@ -174,6 +207,21 @@ void BoardDrawing::draw_allowed_cells(std::size_t class_index) const {
   canvas_.draw_path(squares,
                     {.fill = get_piece_color(class_index, format_class_label(piece_class))});
   draw_crosses(closed_cells);
+  draw_thin_walls();
+}
+
+void BoardDrawing::draw_stops(std::size_t class_index) const {
+  draw_terrain();
+  const PieceClass& piece_class = puzzle_.classes[class_index];
+  std::vector<Polyline> dots;
+  for (std::size_t cell = 0; cell < piece_class.is_stop.size(); ++cell) {
+    const Point center = get_cell_center(static_cast<CellIndex>(cell));
+    if (piece_class.is_stop[cell]) dots.push_back(trace_span(center, center, 1));
+  }
+  canvas_.draw_path(dots, {.fill = kTextColor, .stroke = kTextColor, .stroke_width = 20});
+  const Color color = get_piece_color(class_index, format_class_label(piece_class));
+  canvas_.draw_path(dots, {.fill = color, .stroke = color, .stroke_width = 16});
+  draw_thin_walls();
 }
 
 Color BoardDrawing::get_piece_color(std::size_t class_index, const std::string& label) const {
@@ -222,6 +270,18 @@ void BoardDrawing::draw_terrain() const {
   for (const BoardExit& exit : exits_) draw_exit(exit);
 }
 
+void BoardDrawing::draw_thin_walls() const {
+  std::vector<Polyline> edges;
+  for (std::size_t cell = 0; cell < puzzle_.thin_walls.size(); ++cell) {
+    const Point center = get_cell_center(static_cast<CellIndex>(cell));
+    if ((puzzle_.thin_walls[cell] & kRightThinWall) != 0)
+      edges.push_back(trace_cell_edge(center, get_letter_step('R')));
+    if ((puzzle_.thin_walls[cell] & kBottomThinWall) != 0)
+      edges.push_back(trace_cell_edge(center, get_letter_step('D')));
+  }
+  canvas_.draw_path(edges, {.stroke = kWallColor, .stroke_width = kThinWallWidth});
+}
+
 void BoardDrawing::draw_exit(const BoardExit& exit) const {
   constexpr double kHalfWidth = kCellSize / 2 - 2;
   const CellOffset step = kEdgeSteps.at(static_cast<std::size_t>(exit.edge));
@@ -259,17 +319,8 @@ void BoardDrawing::draw_piece(std::size_t class_index, const std::string& label,
 }
 
 void BoardDrawing::draw_destination(const PieceClass& piece_class, CellIndex anchor) const {
-  std::vector<Polyline> edges;
-  for (const CellOffset cell : piece_class.shape) {
-    const Point center = shift_point(get_cell_center(anchor), cell, kCellSize);
-    for (const CellOffset step : kEdgeSteps) {
-      const CellOffset neighbor{cell.row + step.row, cell.column + step.column};
-      if (std::ranges::binary_search(piece_class.shape, neighbor)) continue;
-      edges.push_back({shift_point(center, step, kCellSize / 2, -kCellSize / 2),
-                       shift_point(center, step, kCellSize / 2, kCellSize / 2)});
-    }
-  }
-  canvas_.draw_path(edges, {.stroke = kGoalColor, .stroke_width = 3, .dash_length = 8});
+  canvas_.draw_path(trace_outline(piece_class.shape, get_cell_center(anchor)),
+                    {.stroke = kGoalColor, .stroke_width = 3, .dash_length = 8});
 }
 
 }  // namespace neroli

@@ -24,7 +24,8 @@ class BoardDrawing {
   // Outlines the goal, if has_single_placement_goal and no exit shows it.
   void draw_target_destination() const;
 
-  // Draws an arrow along `move`. Precondition: `move` is legal from `anchors`.
+  // Draws an arrow along `move`, and an outline around a group. Precondition: `move` is legal from
+  // `anchors`.
   void draw_move_arrow(const PieceAnchors& anchors, const Move& move) const;
 
   // Draws each placement of `goal` on its first anchor with outlines on the others, and a cross on
@@ -34,11 +35,16 @@ class BoardDrawing {
   // Fills the cells that the class may cover with its color, and crosses out the others.
   void draw_allowed_cells(std::size_t class_index) const;
 
+  // Draws a dot on each cell where the first cell of a piece of the class can stop.
+  // Precondition: the class has stops.
+  void draw_stops(std::size_t class_index) const;
+
  private:
   [[nodiscard]] Color get_piece_color(std::size_t class_index, const std::string& label) const;
   void draw_crosses(const std::vector<CellIndex>& cells) const;
   [[nodiscard]] Point get_cell_center(CellIndex cell) const;
   void draw_terrain() const;
+  void draw_thin_walls() const;
   void draw_exit(const BoardExit& exit) const;
   void draw_piece(std::size_t class_index, const std::string& label, CellIndex anchor) const;
   void draw_destination(const PieceClass& piece_class, CellIndex anchor) const;

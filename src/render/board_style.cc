@@ -53,6 +53,14 @@ std::vector<std::size_t> list_masked_classes(const Puzzle& puzzle) {
   return class_indices;
 }
 
+std::vector<std::size_t> list_classes_with_stops(const Puzzle& puzzle) {
+  std::vector<std::size_t> class_indices;
+  for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
+    if (!puzzle.classes[index].is_stop.empty()) class_indices.push_back(index);
+  }
+  return class_indices;
+}
+
 std::vector<Color> choose_class_colors(const Puzzle& puzzle) {
   const std::optional<std::size_t> target_index = find_target_class(puzzle);
   std::vector<Color> colors;

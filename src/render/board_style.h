@@ -30,6 +30,8 @@ using PieceColors = std::map<std::string, Color>;
 // Returns the indices of the classes whose `allowed` mask closes a cell that would be open to them.
 [[nodiscard]] std::vector<std::size_t> list_masked_classes(const Puzzle& puzzle);
 
+[[nodiscard]] std::vector<std::size_t> list_classes_with_stops(const Puzzle& puzzle);
+
 // Returns the color of each class. That of find_target_class is red. The others are
 // colored by shape, so that a kind of piece has the same color in every puzzle of a pack.
 [[nodiscard]] std::vector<Color> choose_class_colors(const Puzzle& puzzle);

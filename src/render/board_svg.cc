@@ -44,7 +44,11 @@ std::size_t estimate_solution_svg_bytes(const Puzzle& puzzle, std::size_t move_c
   const Panel start{"Start", get_start_position(puzzle)};
   draw_panels(canvas, puzzle, {&start, 1}, {}, {});
   constexpr std::size_t kArrowBytes = 200;
-  return heading_bytes + (move_count + 1) * (canvas.get_byte_count() - heading_bytes + kArrowBytes);
+  constexpr std::size_t kGroupOutlineBytesPerCell = 35;
+  const bool has_groups = puzzle.can_carry || puzzle.metric == Metric::kPush;
+  const std::size_t move_bytes =
+      kArrowBytes + (has_groups ? kGroupOutlineBytesPerCell * puzzle.terrain.size() : 0);
+  return heading_bytes + (move_count + 1) * (canvas.get_byte_count() - heading_bytes + move_bytes);
 }
 
 std::string render_solution_svg(const Puzzle& puzzle, const std::vector<Move>& solution) {

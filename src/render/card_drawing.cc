@@ -46,8 +46,14 @@ std::vector<std::string_view> describe_move_rules(const Puzzle& puzzle) {
   // Indexed by Metric.
   constexpr std::array kRules{
       "A move takes one piece one cell.", "A move slides one piece in a straight line.",
-      "A move slides one piece along any path.", "A move pushes a group in a straight line."};
-  return {kRules.at(static_cast<std::size_t>(puzzle.metric))};
+      "A move slides one piece along any path.", "A move slides one piece in a straight line,"};
+  std::vector<std::string_view> lines{kRules.at(static_cast<std::size_t>(puzzle.metric))};
+  if (puzzle.metric == Metric::kPush) lines.emplace_back("with the pieces that it pushes.");
+  if (puzzle.can_carry) lines.emplace_back("A piece can carry pieces that it encloses.");
+  if (!puzzle.thin_walls.empty()) lines.emplace_back("No piece crosses a thick line.");
+  if (!list_classes_with_stops(puzzle).empty())
+    lines.emplace_back("Dots show where a label may stop.");
+  return lines;
 }
 
 Box expand_box(const Box& box, double margin) {
@@ -78,7 +84,7 @@ class CardSide {
     draw_line(task_baseline, describe_task(puzzle), {.size = 8});
     double baseline = task_baseline;
     for (const std::string_view rule : rules)
-      draw_line(baseline += kCardFooterLineHeight, rule, {.size = 8, .color = kMutedTextColor});
+      draw_line(baseline += kCardFooterLineHeight, rule, {.size = 7, .color = kMutedTextColor});
     draw_boards({content_.x, content_.y + kCardHeadingHeight, content_.width,
                  task_baseline - kCardFooterLineHeight - kCardHeadingHeight});
   }

@@ -34,6 +34,8 @@ void draw_panel_board(const BoardDrawing& drawing, const Panel& panel) {
     }
   } else if (const auto* goal = std::get_if<Goal>(&panel.board)) {
     drawing.draw_goal(*goal);
+  } else if (const auto* stops = std::get_if<StopCells>(&panel.board)) {
+    drawing.draw_stops(stops->class_index);
   } else {
     drawing.draw_allowed_cells(std::get<AllowedCells>(panel.board).class_index);
   }
@@ -49,8 +51,9 @@ void append_mask_panels(const Puzzle& puzzle, const std::vector<std::size_t>& cl
     const PieceClass& piece_class = puzzle.classes[class_index];
     const auto [entry, is_new] = panel_indices.try_emplace(piece_class.*mask, panels.size());
     if (is_new) panels.push_back({std::string(title), Board{class_index}});
+    std::string& caption = panels[entry->second].caption;
     for (const Piece& piece : piece_class.pieces)
-      panels[entry->second].caption += " " + piece.label;
+      caption += (caption == title ? " " : ", ") + piece.label;
   }
 }
 
@@ -58,6 +61,8 @@ std::vector<Panel> list_rule_panels(const Puzzle& puzzle) {
   std::vector<Panel> panels;
   append_mask_panels<AllowedCells>(puzzle, list_masked_classes(puzzle),
                                    &PieceClass::is_cell_allowed, "Open to", panels);
+  append_mask_panels<StopCells>(puzzle, list_classes_with_stops(puzzle), &PieceClass::is_stop,
+                                "Stops of", panels);
   return panels;
 }
 

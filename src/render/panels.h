@@ -18,13 +18,18 @@ struct AllowedCells {
   std::size_t class_index = 0;
 };
 
+// The cells on which the first cell of a piece of a class may stop.
+struct StopCells {
+  std::size_t class_index = 0;
+};
+
 struct Panel {
   std::string caption;
-  std::variant<PieceAnchors, Goal, AllowedCells> board;
+  std::variant<PieceAnchors, Goal, AllowedCells, StopCells> board;
   std::optional<Move> next_move{};  // Only with PieceAnchors.
 };
 
-// Returns the start, either every goal or none, and each distinct `allowed` mask.
+// Returns the start, either every goal or none, and each distinct mask of `allowed` and `stops`.
 [[nodiscard]] std::vector<Panel> list_start_panels(const Puzzle& puzzle, bool includes_goals);
 // With the goals.
 [[nodiscard]] std::size_t count_start_panels(const Puzzle& puzzle);

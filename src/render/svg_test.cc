@@ -68,6 +68,25 @@ TEST(StartSvgTest, DrawsStartAndGoal) {
   EXPECT_THAT(list_label_coordinates(svg, "B"), ElementsAre("60,27"));
 }
 
+TEST(StartSvgTest, DrawsThinWallsAndStops) {
+  const std::string svg =
+      render_start_svg(parse_toml_puzzle("start = ['A..', '..B']\nthin_walls = ['.D.', 'R..']\n"
+                                         "stops.A = ['+.+', '...']")
+                           .puzzle);
+  EXPECT_THAT(list_texts(svg), IsSupersetOf({"Start", "Stops of A"}));
+  EXPECT_THAT(svg, HasSubstr(R"(d="M80 40 40 40M40 40 40 80")")) << "the two walls";
+  EXPECT_THAT(svg, HasSubstr(R"(d="M19 19 21 19 21 21 19 21zM99 19 101 19 101 21 99 21z")"))
+      << "the two stops";
+}
+
+TEST(SolutionSvgTest, OutlinesAGroupAndStartsItsArrowAtTheFront) {
+  const Puzzle puzzle = parse_toml_puzzle("start = 'AB.'\nmetric = 'push'").puzzle;
+  const std::string svg = render_solution_svg(puzzle, {{"A", "R", {"B"}}});
+  EXPECT_THAT(list_texts(svg), Contains("1. A+B:R1"));
+  EXPECT_THAT(svg, HasSubstr("M0 40 0 0M0 0 40 0M40 40 0 40M80 0 80 40M40 0 80 0M80 40 40 40"));
+  EXPECT_THAT(svg, HasSubstr(R"(d="M73 20 100 20")"));
+}
+
 TEST(StartSvgTest, DrawsEveryAlternativeGoal) {
   const std::string svg =
       render_start_svg(parse_toml_puzzle("start = '.A.'\ngoal = ['A..', '..A']").puzzle);

@@ -63,7 +63,7 @@ class ImageTest(CommandTest):
         self.run_neroli("render", "p.json", "--start-only")
         texts = ElementTree.parse(self.directory / "p-start.svg").iterfind(".//{*}text")
         captions = [text.text for text in texts if text.text.startswith("Open to")]
-        self.assertEqual(captions, ["Open to A B", "Open to C"])
+        self.assertEqual(captions, ["Open to A, B", "Open to C"])
 
     def test_name_with_noncharacters_is_well_formed(self):
         puzzle = self.write_file("p.json", json.dumps({"name": "a\ufffe\uffffé", "start": "A."}))

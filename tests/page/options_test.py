@@ -50,11 +50,17 @@ class OptionsTest(PageTest):
         self.solve_design("failed")
         self.assertIn('"Position limit"=10', browser.get_text("#job-error"))
 
-    def test_time_left_is_unknown_after_the_estimated_end(self):
-        forecast = '"estimated_positions":4e10,"estimated_remaining_seconds":0'
+    def assert_unknown_time_left(self, seconds_json):
+        forecast = f'"estimated_positions":4e10,"estimated_remaining_seconds":{seconds_json}'
         self.rewrite_replies(r"jobs/\w+$", r'"estimated_positions".*?_seconds":[^,}]*', forecast)
         self.start_long_search()
         self.browser.wait_for_text("#progress-figures", "Time left, about\nunknown")
+
+    def test_time_left_is_unknown_after_the_estimated_end(self):
+        self.assert_unknown_time_left("0")
+
+    def test_time_left_is_unknown_during_a_stall(self):
+        self.assert_unknown_time_left("null")
 
     def test_repeated_job_has_the_same_options(self):
         browser = self.browser

@@ -53,6 +53,8 @@ class ReuseTest(PageTest):
         browser.wait_for_text("#job-details", "Search time")
         browser.click_element("#edit-job")
         browser.wait_for_value(self.get_grid, "ABBC/ABBC/DEEF/DGHF/I..J")
+        self.assertTrue(browser.find_visible("[name=force]").is_selected())
+        browser.click_element("[name=force]")
         self.solve_design()
         self.assertIn("stored result", browser.get_text("#job-note"))
 
