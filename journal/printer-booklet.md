@@ -25,7 +25,8 @@ head would cover the next piece's label.
 ## What looking at the pages found
 
 60 lots on A4 and 24 trays on Letter were converted to images. A cream piece looked like an empty cell, titles read
-"55. Card 55", and a back with a solution did not explain its notation. With text, the solutions of the 60 lots take 4 pages.
+"55. Card 55", and a back with a solution did not explain its notation. The Huarong Dao format has separate labels for
+horizontal and vertical dominoes, so a box of five got more than five colors; its labels now never count as pieces. With text, the solutions of the 60 lots take 4 pages.
 
 ## Case folding
 

@@ -50,7 +50,8 @@ std::vector<StyledCard> style_cards(std::span<const BookletCard> cards,
     std::vector<const Puzzle*> puzzles(cards.size());
     std::ranges::transform(cards, puzzles.begin(),
                            [](const BookletCard& card) { return &card.puzzle; });
-    piece_colors = choose_piece_colors(puzzles);
+    piece_colors = choose_piece_colors(
+        puzzles, std::ranges::any_of(cards, &BookletCard::has_positional_labels));
   }
   std::vector<StyledCard> styled_cards;
   styled_cards.reserve(cards.size());

@@ -14,6 +14,7 @@ struct BookletCard {
   Puzzle puzzle;
   std::optional<PuzzleResult> result{};  // Without it, the card has no move count and no solution.
   std::string tier{};                    // The pack's own. Can be empty.
+  bool has_positional_labels = false;    // Its format assigns them by orientation and position.
 };
 
 // Throws InputError if a card cannot show all goals of its puzzle, or does not fit the paper.

@@ -55,8 +55,9 @@ bool has_one_shape_per_label(std::span<const Puzzle* const> puzzles) {
 
 }  // namespace
 
-std::vector<PieceColors> choose_piece_colors(std::span<const Puzzle* const> puzzles) {
-  const bool is_label_physical = has_one_shape_per_label(puzzles);
+std::vector<PieceColors> choose_piece_colors(std::span<const Puzzle* const> puzzles,
+                                             bool are_labels_positional) {
+  const bool is_label_physical = !are_labels_positional && has_one_shape_per_label(puzzles);
   // The key is a shape, and a label or an ordinal number.
   std::map<std::tuple<RotatedShape, std::string>, std::size_t> color_indices;
   std::vector<PieceColors> pack_colors;

@@ -9,9 +9,10 @@
 namespace neroli {
 
 // Returns for each puzzle of a pack the colors of its pieces, so that a physical piece has one
-// color throughout. If each label has one shape in all puzzles, apart from rotations, a label is a
-// physical piece. Otherwise the first, second, ... piece of a shape is one, in the order of the
-// labels. Red targets keep their color and are omitted. Colors repeat after 20 pieces.
-[[nodiscard]] std::vector<PieceColors> choose_piece_colors(std::span<const Puzzle* const> puzzles);
+// color throughout. A label is a physical piece if each has one shape in all puzzles, apart from
+// rotations, and `are_labels_positional` is false. Otherwise the first, second, ... piece of a
+// shape is one, in the order of the labels. Red targets are omitted. Colors repeat after 20 pieces.
+[[nodiscard]] std::vector<PieceColors> choose_piece_colors(std::span<const Puzzle* const> puzzles,
+                                                           bool are_labels_positional);
 
 }  // namespace neroli

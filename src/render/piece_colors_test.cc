@@ -10,10 +10,11 @@ namespace neroli {
 namespace {
 
 std::vector<PieceColors> color_two_puzzles(std::string_view first_text,
-                                           std::string_view second_text) {
+                                           std::string_view second_text,
+                                           bool are_labels_positional = false) {
   const Puzzle first = parse_toml_puzzle(first_text).puzzle;
   const Puzzle second = parse_toml_puzzle(second_text).puzzle;
-  return choose_piece_colors(std::array{&first, &second});
+  return choose_piece_colors(std::array{&first, &second}, are_labels_positional);
 }
 
 TEST(PieceColorsTest, LabelKeepsItsColorInAnyRotationAndSubset) {
@@ -33,6 +34,12 @@ TEST(PieceColorsTest, ShapeIdentifiesThePieceIfLabelsAreReused) {
   EXPECT_EQ(colors[0].at("D"), colors[1].at("D"));
   EXPECT_NE(colors[0].at("B"), colors[0].at("D"));
   EXPECT_NE(colors[0].at("B"), colors[0].at("C"));
+}
+
+TEST(PieceColorsTest, PositionalLabelsNeedNoFurtherPieces) {
+  const auto colors = color_two_puzzles("start = ['BB', '..']", "start = ['H.', 'H.']",
+                                        /*are_labels_positional=*/true);
+  EXPECT_EQ(colors[0].at("B"), colors[1].at("H"));
 }
 
 }  // namespace

@@ -180,7 +180,8 @@ std::vector<ImagePaths> choose_image_paths(const std::vector<PuzzleEntry>& entri
 }
 
 void write_card_images(const BookletCard& card, const ImagePaths& paths) {
-  const auto& [puzzle, result, tier] = card;
+  const Puzzle& puzzle = card.puzzle;
+  const std::optional<PuzzleResult>& result = card.result;
   const auto& [start_path, solution_path, histogram_path] = paths;
   const std::string start_image = render_start_svg(puzzle);
   const bool has_solution = result && result->solution;
@@ -223,7 +224,9 @@ ExitStatus run_render(const Options& parsed_options) {
   std::vector<BookletCard> cards;
   for (const PuzzleEntry& entry : entries) {
     if (!entry.parsed) return ExitStatus::kBadInput;
-    cards.push_back({.puzzle = entry.parsed->puzzle, .tier = entry.tier});
+    cards.push_back({.puzzle = entry.parsed->puzzle,
+                     .tier = entry.tier,
+                     .has_positional_labels = entry.format == PuzzleFormat::kHuarongDao});
   }
   if (!options.booklet_path.empty()) check_booklet(cards, options.booklet);
   check_output_is_no_input(options, options.booklet_path);
