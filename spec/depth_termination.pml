@@ -3,12 +3,17 @@
  *
  * The members form a grid of STAGE_COUNT dimensions with RADIX members each. In stage s a frame
  * moves to the member whose digit s is that of the frame's owner. Each (sender, stage) channel ends
- * with a marker that carries the channel's frame count and every report that the sender has. A
- * member sends its markers of stage s after its own work and all markers of earlier stages.
+ * with a marker that carries the channel's frame count and the reports of the earlier stages.
+ * A member sends its markers of stage s after its own work and all markers of earlier stages.
+ *
+ * With WATERMARKS, a relay can also name the members whose frames it has forwarded, before its
+ * markers. A member has sealed those that a marker or a watermark has named, and its lookahead runs
+ * the next depth on the prefixes to which only they can send.
  *
  * Properties:
  * - A member that completes a depth has applied each of its frames exactly once, and has the report
  *   of every member.
+ * - No frame of a sealed member arrives later in that depth.
  * - All members stop at the same depth, the first empty one.
  * - No peer is more than one depth ahead.
  * - Only a lost or duplicated frame aborts the attempt, and an attempt that is not aborted does not
@@ -38,11 +43,13 @@
 #define LINK(from, to) links[(from) * MEMBER_COUNT + (to)]
 #define AT(depth, member) ((depth) * MEMBER_COUNT + (member))
 
-mtype = { frame, marker };
-/* Kind, depth, then a frame's owner or a marker's frame count, reports and nonempty reports. */
-chan links[MEMBER_COUNT * MEMBER_COUNT] = [MAX_FRAME_COUNT + 3] of { mtype, byte, byte, byte, byte };
+mtype = { frame, marker, watermark };
+/* Kind, depth, then a frame's owner and origin, or a marker's frame count, reports and nonempty
+ * reports. A watermark has its members in place of the reports. */
+chan links[MEMBER_COUNT * MEMBER_COUNT] = [MAX_FRAME_COUNT + 4] of { mtype, byte, byte, byte, byte };
 
 bool is_aborted;
+bool has_sent_watermark; /* One suffices, because nothing depends on an earlier one. */
 byte frame_count;
 /* Ghosts. */
 byte finished_count;
@@ -52,20 +59,22 @@ byte applied_counts[(MAX_FRAME_COUNT + 1) * MEMBER_COUNT];
 bool is_depth_nonempty[MAX_FRAME_COUNT + 1];
 byte depths[MEMBER_COUNT];
 
-inline route_frame(owner) {
+inline route_frame(owner, origin) {
   if
-  :: owner == _pid -> applied_counts[AT(depths[_pid], _pid)]++
+  :: owner == _pid ->
+    assert(((reports | sealed) >> origin & 1) == 0);
+    applied_counts[AT(depths[_pid], _pid)]++
   :: else ->
     peer = NEXT_HOP(_pid, owner);
     sent_counts[peer]++;
     if
-    :: LINK(_pid, peer) ! frame, depths[_pid], owner, 0, 0
+    :: LINK(_pid, peer) ! frame, depths[_pid], owner, origin, 0
 #ifdef FRAME_FAULTS
     :: !has_injected_fault -> has_injected_fault = true
     :: !has_injected_fault ->
       has_injected_fault = true;
-      LINK(_pid, peer) ! frame, depths[_pid], owner, 0, 0;
-      LINK(_pid, peer) ! frame, depths[_pid], owner, 0, 0
+      LINK(_pid, peer) ! frame, depths[_pid], owner, origin, 0;
+      LINK(_pid, peer) ! frame, depths[_pid], owner, origin, 0
 #endif
     fi;
     peer = 0
@@ -77,13 +86,14 @@ inline produce_frame(owner) {
   produced_counts[AT(depths[_pid], owner)]++;
   is_depth_nonempty[depths[_pid]] = true;
   nonempty_reports = nonempty_reports | (1 << _pid);
-  route_frame(owner)
+  route_frame(owner, _pid)
 }
 
 inline receive_message(sender) {
   LINK(sender, _pid) ? kind, _, value, reports_in, nonempty_in;
   if
-  :: kind == frame -> received_counts[sender]++; route_frame(value)
+  :: kind == frame -> received_counts[sender]++; route_frame(value, reports_in)
+  :: kind == watermark -> sealed = sealed | reports_in
   :: kind == marker ->
 #ifndef OMIT_FRAME_COUNT
     if
@@ -111,6 +121,12 @@ inline receive_message(sender) {
 #else
 #define CAN_CLOSE_STAGE (stage < STAGE_COUNT && (stage == 0 || HAS_MARKERS(0)))
 #endif
+#define ROW(member) (((1 << RADIX) - 1) << (member) - (member) % RADIX)
+#ifdef OMIT_MARKER_BEFORE_WATERMARK
+#define FORWARDED_MEMBERS ROW(_pid)
+#else
+#define FORWARDED_MEMBERS (reports & ROW(_pid))
+#endif
 #define CAN_PRODUCE(owner) \
   (owner < MEMBER_COUNT && owner != _pid && stage == 0 && frame_count < MAX_FRAME_COUNT)
 
@@ -118,6 +134,7 @@ active [MEMBER_COUNT] proctype Member() {
   byte stage; /* The number of stages whose markers are sent. Own work ends before the first. */
   byte reports;
   byte nonempty_reports;
+  byte sealed; /* By watermarks. */
   byte marker_counts[STAGE_COUNT];
   byte sent_counts[MEMBER_COUNT];
   byte received_counts[MEMBER_COUNT];
@@ -142,6 +159,20 @@ end:
 #if MEMBER_COUNT > 3
   :: atomic { !is_aborted && CAN_RECEIVE(3) -> receive_message(3) }
 #endif
+#ifdef WATERMARKS
+  :: d_step {
+      !is_aborted && !has_sent_watermark && stage < 2 && FORWARDED_MEMBERS != 0 ->
+      has_sent_watermark = true;
+      for (peer : 0 .. MEMBER_COUNT - 1) {
+        if
+        :: ARE_PEERS(_pid, peer) && FIRST_STAGE(_pid, peer) == 1 ->
+          LINK(_pid, peer) ! watermark, depths[_pid], 0, FORWARDED_MEMBERS, 0
+        :: else
+        fi
+      }
+      peer = 0
+    }
+#endif
   :: d_step {
       !is_aborted && CAN_CLOSE_STAGE ->
       reports = reports | (1 << _pid);
@@ -149,12 +180,15 @@ end:
         if
         :: ARE_PEERS(_pid, peer) && FIRST_STAGE(_pid, peer) == stage ->
           assert(depths[_pid] <= depths[peer] + 1);
-          LINK(_pid, peer) ! marker, depths[_pid], sent_counts[peer], reports, nonempty_reports;
+          value = (stage == 0 -> 1 << _pid : ROW(_pid));
+          LINK(_pid, peer) ! marker, depths[_pid], sent_counts[peer], reports & value,
+                             nonempty_reports & value;
           sent_counts[peer] = 0
         :: else
         fi
       }
       peer = 0;
+      value = 0;
       stage++
     }
   :: atomic {
@@ -171,6 +205,7 @@ end:
       depths[_pid]++;
       stage = 0;
       reports = 0;
+      sealed = 0;
       nonempty_reports = 0;
       marker_counts[0] = 0;
       marker_counts[STAGE_COUNT - 1] = 0

@@ -9,9 +9,9 @@
 namespace neroli {
 
 enum class FrameKind : std::uint32_t {
-  kRoutedRuns,
-  kEndMarker,  // Routed runs, then a RoundSummary. The sender's last frame of its round on this
-               // link.
+  kRoutedRuns,  // A watermark can follow them: a RoundSummary with only sealed_slots.
+  kEndMarker,   // Routed runs, then a RoundSummary. The sender's last frame of its round on this
+                // link.
   kJoin,
   kCredit,
   // The remaining kinds have no sequence number, and are not acknowledged.

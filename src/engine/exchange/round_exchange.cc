@@ -17,7 +17,8 @@ RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
       round_(state.round()),
       grid_(std::move(grid)),
       slot_(slot),
-      handle_routed_run_(std::move(handle_routed_run)) {
+      handle_routed_run_(std::move(handle_routed_run)),
+      sealed_slots_(grid_.get_width()) {
   if (grid_.get_stage_count() > 1) record_probe("engine.multistage_round");
   for (std::size_t stage = 0; stage < grid_.get_stage_count(); ++stage) {
     missing_marker_counts_.push_back(0);
@@ -41,6 +42,36 @@ RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slo
   peer.node_id = member.node_id();
   peer.stage = stage;
   return peer;
+}
+
+void RoundExchange::enable_watermarks() {
+  // A prefix has many sources, so an earlier watermark would seal few prefixes.
+  constexpr std::size_t kReportsPerMissingReport = 8;
+  std::size_t marker_count = 0;
+  for (const std::size_t count : missing_marker_counts_) {
+    watermarks_.emplace_back().max_missing_count =
+        (marker_count + kReportsPerMissingReport - 1) / kReportsPerMissingReport;
+    marker_count += count;
+  }
+}
+
+void RoundExchange::seal_slot(Slot slot, std::size_t stage) {
+  if (slot >= sealed_slots_.size())
+    throw CorruptDataError(fmt::format("round={}: a watermark has slot={}", round_, slot));
+  sealed_slots_[slot] = true;
+  for (; stage < watermarks_.size(); ++stage) watermarks_[stage].summary.add_sealed_slots(slot);
+}
+
+void RoundExchange::send_watermarks() {
+  std::size_t missing_count = summary_ ? 0 : 1;
+  for (std::size_t stage = 1; stage < watermarks_.size(); ++stage) {
+    missing_count += missing_marker_counts_[stage - 1];
+    Watermark& watermark = watermarks_[stage];
+    if (missing_count == 0 || missing_count > watermark.max_missing_count) continue;
+    record_probe("engine.send_watermark");
+    send_summary(stage, FrameKind::kRoutedRuns, std::exchange(watermark.summary, {}));
+    watermark.max_missing_count = missing_count / 2;
+  }
 }
 
 void RoundExchange::send_routed_runs(Slot destination, std::string_view routed_runs) {
@@ -70,7 +101,21 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
 
+void RoundExchange::send_summary(std::size_t stage, FrameKind kind,
+                                 const wire::RoundSummary& summary) {
+  const std::string bytes = summary.SerializeAsString();
+  for (auto& [slot, peer] : peers_) {
+    if (peer.stage != stage || !peer.is_receiver) continue;
+    peer.unsent_routed_runs += bytes;
+    send_frame(peer, kind, bytes.size());
+  }
+}
+
 void RoundExchange::send_report(wire::RoundSummary report) {
+  if (!watermarks_.empty()) {
+    report.add_sealed_slots(slot_);
+    seal_slot(slot_, 0);
+  }
   if (!peers_.empty()) {
     std::vector<Duration> delays;
     delays.reserve(peers_.size());
@@ -118,8 +163,10 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
       send_routed_runs(destination, {run.data(), run.size() + sizeof(trailer)});
     }
   });
+  auto parsed_summary = parse_engine_message<wire::RoundSummary>(summary);
+  for (const Slot slot : parsed_summary.sealed_slots()) seal_slot(slot, peer.stage + 1);
   if (frame.trailer.kind == FrameKind::kEndMarker) {
-    peer.summary = parse_engine_message<wire::RoundSummary>(summary);
+    peer.summary = std::move(parsed_summary);
     --missing_marker_counts_[peer.stage];
     links_.set_awaited(sender, false);
   }
@@ -141,16 +188,11 @@ void RoundExchange::grant_credits() {
 }
 
 std::optional<wire::RoundSummary> RoundExchange::advance_stages() {
+  send_watermarks();
   if (!summary_) return std::nullopt;
   for (; stage_ < grid_.get_stage_count(); ++stage_) {
-    if (!std::exchange(has_sent_stage_markers_, true)) {
-      const std::string summary = summary_->SerializeAsString();
-      for (auto& [slot, peer] : peers_) {
-        if (peer.stage != stage_ || !peer.is_receiver) continue;
-        peer.unsent_routed_runs += summary;
-        send_frame(peer, FrameKind::kEndMarker, summary.size());
-      }
-    }
+    if (!std::exchange(has_sent_stage_markers_, true))
+      send_summary(stage_, FrameKind::kEndMarker, *summary_);
     if (missing_marker_counts_[stage_] > 0) return std::nullopt;
     wire::RoundSummary merged;
     for (const Slot slot : grid_.list_senders(slot_, stage_)) {

@@ -21,10 +21,19 @@ namespace neroli {
 // earlier stages, because only those stages bring routed runs that it must relay in stage s. With
 // the markers of the last stage, every routed run for it has arrived, and it has every member's
 // report.
+//
+// A member is sealed once all its routed runs for this one have arrived. A marker seals the members
+// whose reports it carries. While a relay awaits its last markers, it sends watermarks, which seal
+// the other members whose routed runs it has forwarded.
 class RoundExchange {
  public:
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
                 ExchangeGrid grid, Slot slot, RoutedRunHandler handle_routed_run);
+
+  // Without this call, which every member makes first, no member becomes sealed.
+  void enable_watermarks();
+  // By slot.
+  [[nodiscard]] const std::vector<bool>& get_sealed_slots() const { return sealed_slots_; }
 
   // Precondition: send_report has not been called.
   void send_routed_runs(Slot destination, std::string_view routed_runs);
@@ -37,8 +46,8 @@ class RoundExchange {
   // Returns credit for received frames, to the stages whose relayed routed runs are leaving.
   void grant_credits();
 
-  // Sends the markers that are due. Returns the merged reports, identical on all members, once the
-  // round has ended for this member.
+  // Sends the watermarks and markers that are due. Returns the merged reports, identical on all
+  // members, once the round has ended for this member.
   std::optional<wire::RoundSummary> advance_stages();
 
  private:
@@ -53,8 +62,17 @@ class RoundExchange {
     std::optional<wire::RoundSummary> summary;
   };
 
+  struct Watermark {
+    wire::RoundSummary summary;         // The members that have been sealed since the last one.
+    std::size_t max_missing_count = 0;  // It is due once the stage awaits so few reports.
+  };
+
   Peer& add_peer(const wire::SearchState& state, Slot peer_slot, std::size_t stage);
   void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size);
+  void send_summary(std::size_t stage, FrameKind kind, const wire::RoundSummary& summary);
+  // `stage` is the first in which this member forwards the routed runs of `slot`.
+  void seal_slot(Slot slot, std::size_t stage);
+  void send_watermarks();
 
   AttemptLinks& links_;
   const NodeResources& node_;
@@ -68,6 +86,8 @@ class RoundExchange {
   std::optional<wire::RoundSummary> summary_;       // Merged over the stages before stage_.
   std::size_t stage_ = 0;
   bool has_sent_stage_markers_ = false;
+  std::vector<bool> sealed_slots_;
+  std::vector<Watermark> watermarks_;  // By stage; empty unless they are enabled.
 };
 
 }  // namespace neroli

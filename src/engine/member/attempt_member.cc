@@ -118,7 +118,7 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
   }
   if (table_ && phase_ != Phase::kPlanning) {
     counters_.late_expansion_counts[driver_id_] +=
-        get_sum(table_->get_lookahead().get_counters(), kExpandedCounter);
+        get_sum(table_->discard_lookahead(), kExpandedCounter);
   }
   if (failure.reporter_id() != node_.node_id) return;
   if (!is_read_error(failure)) {

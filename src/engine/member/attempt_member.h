@@ -164,6 +164,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void release_claim();
   void free_input_if_memory_is_short();
   void start_tasks();
+  std::optional<RoundTask> take_lookahead_task();
   void start_lookahead_tasks();
   // Runs `completion` with the failure of `work`, also after the attempt has ended.
   void submit_work(std::function<void()> work,

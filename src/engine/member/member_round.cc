@@ -16,6 +16,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   round.exchange =
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
                                       std::bind_front(&AttemptMember::receive_routed_run, this));
+  if (round.plan.has_watermarks) round.exchange->enable_watermarks();
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_trace_entries();
 }
@@ -127,11 +128,21 @@ void AttemptMember::start_tasks() {
   }
 }
 
+std::optional<RoundTask> AttemptMember::take_lookahead_task() {
+  if (auto task = table_->take_sealed_task(round_->exchange->get_sealed_slots()))
+    return std::move(*task);
+  std::vector<RoundTask>& tasks = round_->lookahead_plan.tasks;
+  if (round_->started_lookahead_count == tasks.size()) return std::nullopt;
+  return std::move(tasks[round_->started_lookahead_count++]);
+}
+
 void AttemptMember::start_lookahead_tasks() {
-  RoundPlan& plan = round_->lookahead_plan;
-  while (round_->started_lookahead_count < plan.tasks.size() &&
-         running_work_count_ < node_.memory.thread_count && acquire_tables()) {
-    submit_task(plan.input, std::move(plan.tasks[round_->started_lookahead_count++]),
+  const RoundPlan& plan = round_->lookahead_plan;
+  while (!plan.tasks.empty() && running_work_count_ < node_.memory.thread_count &&
+         acquire_tables()) {
+    std::optional<RoundTask> task = take_lookahead_task();
+    if (!task) return;
+    submit_task(plan.input, std::move(*task),
                 [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
                   lookahead_time_ +=
                       (round_ ? environment_.clock->get_time() : round_end_time_) - start_time;

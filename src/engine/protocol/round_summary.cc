@@ -102,6 +102,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_thread_counts()->MergeFrom(later.thread_counts());
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
+  summary.mutable_sealed_slots()->MergeFrom(later.sealed_slots());
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
   summary.mutable_samples()->MergeFrom(later.samples());
   summary.set_source_count(summary.source_count() + later.source_count());

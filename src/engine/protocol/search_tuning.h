@@ -23,8 +23,8 @@ struct SearchTuning {
   // Bounds on the input keys of one task, over all roles.
   std::uint64_t min_task_key_count = 24'000;
   std::uint64_t max_task_key_count = 2'000'000;
-  // A member that waits for the end of a round runs ahead if it has this many accepted keys per
-  // thread (at least 1), in this many steps per thread.
+  // A member that waits for the end of a round runs ahead if it has this many keys of a depth per
+  // thread (at least 1), in this many steps per thread, or three times as many of matrices.
   std::uint64_t min_lookahead_key_count = 50'000;
   std::uint32_t lookahead_step_count = 3;
 

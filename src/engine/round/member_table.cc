@@ -184,8 +184,9 @@ RoundPlan MemberTable::plan_round() {
   plan_entries(plan, runs);
   plan_bound_tasks(plan);
   // The last step of a phase can have looked ahead.
-  if (!reads_input(state_.action()))
-    add_sums(*report_.mutable_counters(), std::exchange(lookahead_, Lookahead()).get_counters());
+  if (state_.action() != wire::ROUND_ACTION_STEP)
+    add_sum(*report_.mutable_counters(), kExpandedCounter,
+            get_sum(discard_lookahead(), kExpandedCounter));
   const std::vector<PrefixInterval> intervals =
       list_owned_intervals(*partition_plan_.input_map, slot_);
   kept_intervals_ =
@@ -194,6 +195,7 @@ RoundPlan MemberTable::plan_round() {
     plan.tasks.emplace_back(TableLoadTask{});
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
+    plan.has_watermarks = has_watermarks();
     if (may_build_bound()) load_ = 0;  // The round's time says nothing about the speed.
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
     add_goal_digests(runs, report_);
@@ -250,7 +252,9 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
     }
   }
   load_ = compute_load(weight_runs(runs));
-  const IntervalSet open_intervals = subtract_intervals(intervals, route_cached_results(plan));
+  const StepResults results = take_finished_results();
+  route_results(plan, results);
+  const IntervalSet open_intervals = subtract_intervals(intervals, results.intervals);
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
@@ -275,11 +279,18 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   }
 }
 
-IntervalSet MemberTable::route_cached_results(RoundPlan& plan) {
+StepResults MemberTable::take_finished_results() {
+  if (auto lookahead = std::exchange(sealed_lookahead_, std::nullopt))
+    return std::move(lookahead->get_results());
   StepResults results = std::exchange(cached_results_, std::nullopt).value_or(StepResults());
   if (results.intervals.empty()) return {};
   record_probe("engine.reuse_cached_tasks");
   load_ = 0;  // The round's time says nothing about the speed.
+  return results;
+}
+
+void MemberTable::route_results(RoundPlan& plan, const StepResults& results) {
+  if (results.intervals.empty()) return;
   merge_summary(report_, results.summary);
   admitted_runs_ = results.output[kPreviousRole];
   const IntervalSet foreign_intervals =
@@ -289,7 +300,6 @@ IntervalSet MemberTable::route_cached_results(RoundPlan& plan) {
                                   context_->space->get_key_word_count();
   for (const RunRole role : kRunRoles)
     plan_migration(plan, results.output[role], role, foreign_intervals, key_count);
-  return std::move(results.intervals);
 }
 
 RoundPlan MemberTable::plan_preparation() const {
@@ -311,33 +321,89 @@ RoundPlan MemberTable::plan_preparation() const {
 }
 
 void MemberTable::add_lookahead_result(RoundTask task, TaskResult result) {
-  if (auto* step = std::get_if<StepTask>(&task)) {
+  auto* const step = std::get_if<StepTask>(&task);
+  if (step != nullptr && sealed_lookahead_) {
+    record_probe("engine.sealed_lookahead");
+    sealed_lookahead_->add_result(*step, result);
+  } else if (step != nullptr) {
     lookahead_.add_step(std::move(step->intervals), std::move(result));
+  } else if (std::holds_alternative<SourceTask>(task)) {
+    sealed_lookahead_->set_sources(std::move(result.sources));
   } else {
     unprepared_intervals_ =
         subtract_intervals(unprepared_intervals_, std::get<PreparationTask>(task).intervals);
   }
 }
 
+SumList MemberTable::discard_lookahead() {
+  SumList counters = std::exchange(lookahead_, Lookahead()).get_counters();
+  if (auto lookahead = std::exchange(sealed_lookahead_, std::nullopt))
+    add_sums(counters, lookahead->get_results().summary.counters());
+  return counters;
+}
+
+bool MemberTable::can_look_ahead() const {
+  return state_.action() == wire::ROUND_ACTION_STEP && !is_choice_due() &&
+         !is_step_cached(state_, state_.step() + 1) && state_.suspension() == wire::SUSPENSION_NONE;
+}
+
+bool MemberTable::has_watermarks() const {
+  return has_matrices(state_) && !state_.is_replay() && can_look_ahead() &&
+         get_frontier_size(state_) >= context_->node.tuning.min_lookahead_key_count *
+                                          state_.thread_count() * partition_plan_.input_width;
+}
+
+std::shared_ptr<RoundInput> MemberTable::create_lookahead_input() const {
+  std::shared_ptr<RoundInput> input = create_round_input();
+  input->is_lookahead = true;
+  ++input->depth;
+  return input;
+}
+
+void MemberTable::plan_sealed_lookahead(RoundPlan& plan) {
+  // The next round waits for the running tasks, and each task reads the indices of all candidates.
+  constexpr std::uint64_t kTasksPerLookaheadStep = 3;
+  constexpr std::uint64_t kMaxTaskLoadRatio = 4;
+  const NodeResources& node = context_->node;
+  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs_);
+  const std::uint64_t load = compute_load(weighted_runs);
+  const std::uint64_t task_count =
+      kTasksPerLookaheadStep * node.tuning.lookahead_step_count * node.memory.thread_count;
+  const std::uint64_t task_load =
+      std::clamp<std::uint64_t>(load / task_count, 1, get_task_key_count() * kLoadPerKey);
+  sealed_lookahead_.emplace(LoadProfile(weighted_runs, count_samples(load / task_load)),
+                            SealedLookahead::Limits{.min_task_load = task_load / kMaxTaskLoadRatio,
+                                                    .max_task_load = task_load,
+                                                    .total_load = load});
+  plan.input = create_lookahead_input();
+  plan.tasks.emplace(plan.tasks.begin(),
+                     SourceTask{list_owned_intervals(*partition_plan_.output_map, slot_),
+                                partition_plan_.input_map});
+}
+
+std::optional<StepTask> MemberTable::take_sealed_task(const std::vector<bool>& sealed_slots) {
+  if (!sealed_lookahead_ || !context_->node.run_store->is_mostly_free()) return std::nullopt;
+  return sealed_lookahead_->take_task(runs_, sealed_slots);
+}
+
 RoundPlan MemberTable::plan_lookahead() {
-  if (get_table_load() > 0) return plan_preparation();
+  if (get_table_load() > 0) {
+    RoundPlan plan = plan_preparation();
+    if (has_watermarks()) plan_sealed_lookahead(plan);
+    return plan;
+  }
   const NodeResources& node = context_->node;
   // Accepted keys prove that a next round exists. A completion task reads all late candidates of
   // its intervals, so they must fit in memory. They are about as large as this member's output.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.thread_count ||
-      state_.action() != wire::ROUND_ACTION_STEP || is_choice_due() ||
-      is_step_cached(state_, state_.step() + 1) || state_.suspension() != wire::SUSPENSION_NONE ||
-      !node.run_store->is_mostly_free() ||
+      !can_look_ahead() || !node.run_store->is_mostly_free() ||
       get_sum(report_.counters(), kOutputByteCounter) >
           node.memory.task_bytes * node.memory.thread_count * node.tuning.lookahead_step_count) {
     return {};
   }
-  const std::shared_ptr<RoundInput> input = create_round_input();
-  input->is_lookahead = true;
-  ++input->depth;
   RoundPlan plan;
-  plan.input = input;
+  plan.input = create_lookahead_input();
   lookahead_ = Lookahead(runs_[kCandidateRole].size());
   // The next round waits for the running steps, so they are small.
   const std::uint64_t step_load = compute_load(weight_runs(runs_)) /

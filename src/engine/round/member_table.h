@@ -10,6 +10,7 @@
 #include "engine/round/lookahead.h"
 #include "engine/round/round_table.h"
 #include "engine/round/round_task.h"
+#include "engine/round/sealed_lookahead.h"
 #include "engine/round/step_cache.h"
 
 namespace neroli {
@@ -50,8 +51,11 @@ class MemberTable final : public RoundTable {
   // results must be added before the next plan_round. Precondition: the report is
   // complete.
   RoundPlan plan_lookahead();
+  // Returns a further task for that plan, whose input only `sealed_slots` write, if there is one.
+  std::optional<StepTask> take_sealed_task(const std::vector<bool>& sealed_slots);
   void add_lookahead_result(RoundTask task, TaskResult result);
-  [[nodiscard]] Lookahead& get_lookahead() { return lookahead_; }
+  // Drops the results of the lookahead, and returns its counters.
+  SumList discard_lookahead();
 
   // Frees the scratch memory of the threads.
   void release_steppers();
@@ -79,8 +83,13 @@ class MemberTable final : public RoundTable {
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
   void plan_step(RoundPlan& plan, const RunTable& runs,
                  const std::vector<PrefixInterval>& intervals);
-  // Returns the intervals that need no task.
-  IntervalSet route_cached_results(RoundPlan& plan);
+  // Returns the results that the step has from an earlier attempt, or from a sealed lookahead.
+  StepResults take_finished_results();
+  void route_results(RoundPlan& plan, const StepResults& results);
+  [[nodiscard]] bool can_look_ahead() const;
+  [[nodiscard]] bool has_watermarks() const;
+  [[nodiscard]] std::shared_ptr<RoundInput> create_lookahead_input() const;
+  void plan_sealed_lookahead(RoundPlan& plan);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals,
                       std::uint64_t min_key_count = 0);
@@ -105,6 +114,7 @@ class MemberTable final : public RoundTable {
   PartitionPlan partition_plan_;
   RunTable runs_;  // Input of the next round.
   Lookahead lookahead_;
+  std::optional<SealedLookahead> sealed_lookahead_;
   std::optional<StepResults> cached_results_;
   std::shared_ptr<const LoadProfile> table_loads_;
   IntervalSet unprepared_intervals_{PrefixInterval{}};

@@ -13,6 +13,7 @@ namespace neroli {
 struct RoundPlan {
   std::shared_ptr<const RoundInput> input;
   std::vector<RoundTask> tasks;
+  bool has_watermarks = false;  // The members can use them for their lookahead.
   // For the log, once the round has ended.
   std::optional<wire::EntryHeader> output_header;
   std::optional<LogEntry> trace_entry;

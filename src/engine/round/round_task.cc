@@ -33,17 +33,18 @@ bool is_local(const OwnedRun& owned, const RoundInput& input) {
   return owned.owner == input.slot || input.is_lookahead;
 }
 
-void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
-  if (is_local(owned, input)) {
-    store_local_run(std::move(owned.run), role, input, result);
-    return;
-  }
-  append_routed_run(owned.run, role, owned.owner, result.tag, result.routed_runs[owned.owner]);
-  if (owned.owner == kNoOwner) {
-    add_digest(*result.summary.mutable_dropped_digests(), role, owned.run.digest);
+void add_routed_run(const Run& run, RunRole role, Slot owner, TaskResult& result) {
+  append_routed_run(run, role, owner, result.tag, result.routed_runs[owner]);
+  if (owner == kNoOwner) {
+    add_digest(*result.summary.mutable_dropped_digests(), role, run.digest);
   } else if (role == kCandidateRole && result.tag == kNextRoundTag) {
-    add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, owned.run.digest.count);
+    add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, run.digest.count);
   }
+}
+
+void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
+  if (is_local(owned, input)) return store_local_run(std::move(owned.run), role, input, result);
+  add_routed_run(owned.run, role, owned.owner, result);
 }
 
 void record_written_run(const Run& run, RunRole role, TaskResult& result) {
@@ -106,12 +107,33 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   }
 }
 
+// Returns the owner of all chunks of `index`, if they have only one.
+std::optional<Slot> find_sole_owner(const Run& index, const PartitionMap& map) {
+  const Slot owner = map.find_owner(index.chunks.front().first_prefix);
+  const std::vector<KeyWord>& firsts = map.first_prefixes;
+  auto next_range = firsts.begin();
+  for (const Chunk& chunk : index.chunks) {
+    if (next_range == firsts.end()) break;
+    if (chunk.last_prefix < *next_range) continue;
+    next_range = std::upper_bound(next_range, firsts.end(), chunk.last_prefix);
+    if (chunk.first_prefix < next_range[-1] || map.owners[next_range - firsts.begin() - 1] != owner)
+      return std::nullopt;
+  }
+  return owner;
+}
+
 void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
                      TaskResult& result) {
   for (const auto& run : runs) {
-    for (OwnedRun& part :
-         input.get_representation().split_run(*run->load_run(), *input.output_map)) {
-      route_run(std::move(part), role, input, result);
+    const std::optional<Slot> owner = find_sole_owner(*run->get_index(), *input.output_map);
+    if (owner == input.slot) {
+      result.local_runs[role].push_back(run);
+    } else if (owner) {
+      add_routed_run(*run->load_run(), role, *owner, result);
+    } else {
+      for (OwnedRun& part :
+           input.get_representation().split_run(*run->load_run(), *input.output_map))
+        route_run(std::move(part), role, input, result);
     }
   }
 }
@@ -270,6 +292,13 @@ void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& 
                             .partition_map = input.output_map.get(),
                             .prepares_tables = true,
                             .stop_token = input.context->stopper.get_token()});
+}
+
+void run_task(const RoundInput& input, const SourceTask& task, TaskResult& result) {
+  input.get_representation().visit_neighbors(
+      task.intervals, [&](KeyWord prefix, std::span<const std::uint32_t> neighbors) {
+        result.sources.add_prefix(prefix, neighbors, *task.input_map);
+      });
 }
 
 void run_task(const RoundInput& input, const BoundTask& /*task*/, TaskResult& /*result*/) {

@@ -17,6 +17,7 @@
 #include "engine/resources/attempt_context.h"
 #include "engine/resources/position_limit.h"
 #include "engine/resources/run_store.h"
+#include "engine/round/source_index.h"
 
 namespace neroli {
 
@@ -61,6 +62,7 @@ struct TaskResult {
   // round.
   std::vector<MigrationTask> deferred_tasks;
   std::shared_ptr<const LoadProfile> table_loads;  // Only of a TableLoadTask.
+  SourceIndex sources;                             // Only of a SourceTask.
   wire::RoundSummary summary;
   RoutedRunTag tag = kNextRoundTag;                                 // Of the last routed run.
   std::vector<std::pair<RoutedRunTag, RunTable>> transferred_runs;  // Instead of local_runs.
@@ -122,6 +124,11 @@ struct TableLoadTask {};
 struct PreparationTask {
   std::vector<PrefixInterval> intervals;
 };
+// Lists the members that can write the next step's input for `intervals`.
+struct SourceTask {
+  IntervalSet intervals;
+  std::shared_ptr<const PartitionMap> input_map;
+};
 // Lends its thread to the construction of the round's bound.
 struct BoundTask {};
 // Reports the driver's BoundPlan. The round has one for each thread, and they share the work.
@@ -129,9 +136,9 @@ struct PlanTask {
   std::shared_ptr<const wire::SearchState> state;
   std::shared_ptr<SharedWork> work;
 };
-using RoundTask =
-    std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask, MigrationTask,
-                 SelectionTask, TransferTask, TableLoadTask, PreparationTask, BoundTask, PlanTask>;
+using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
+                               MigrationTask, SelectionTask, TransferTask, TableLoadTask,
+                               PreparationTask, SourceTask, BoundTask, PlanTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

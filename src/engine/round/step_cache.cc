@@ -13,6 +13,21 @@ bool is_step_cached(const wire::SearchState& state, std::uint64_t step) {
          get_sum(state.counters(), kRecoveryCounter) > 1;
 }
 
+void StepResults::add_task(const StepTask& task, const TaskResult& result) {
+  intervals.insert(intervals.end(), task.intervals.begin(), task.intervals.end());
+  intervals = merge_intervals(std::move(intervals));
+  const auto add_runs = [this](RunRole role, const RunList& runs) {
+    output[role].insert(output[role].end(), runs.begin(), runs.end());
+  };
+  for (const RunRole role : kRunRoles) {
+    add_runs(role, result.local_runs[role]);
+    add_runs(role, result.sent_runs[role]);
+  }
+  for (const MigrationTask& deferred : result.deferred_tasks)
+    add_runs(deferred.role, deferred.runs);
+  merge_summary(summary, result.summary);
+}
+
 // A replay takes each prefix from one source, so no further run has a prefix of the earlier input.
 // Equal positions would not suffice, because recomputed candidates have other digests.
 StepResults StepCache::begin_step(const LogEntry& snapshot) {
@@ -43,19 +58,7 @@ void StepCache::add_task(std::uint64_t attempt_id, const StepTask& task, const T
   if (attempt_id != header_.attempt_id() || result.summary.exceeds_position_limit() ||
       result.summary.has_representation_error())
     return;
-  IntervalSet& intervals = results_.intervals;
-  intervals.insert(intervals.end(), task.intervals.begin(), task.intervals.end());
-  intervals = merge_intervals(std::move(intervals));
-  const auto add_runs = [this](RunRole role, const RunList& runs) {
-    results_.output[role].insert(results_.output[role].end(), runs.begin(), runs.end());
-  };
-  for (const RunRole role : kRunRoles) {
-    add_runs(role, result.local_runs[role]);
-    add_runs(role, result.sent_runs[role]);
-  }
-  for (const MigrationTask& deferred : result.deferred_tasks)
-    add_runs(deferred.role, deferred.runs);
-  merge_summary(results_.summary, result.summary);
+  results_.add_task(task, result);
 }
 
 void StepCache::end_step(std::uint64_t attempt_id) {

@@ -15,6 +15,8 @@ bool is_step_cached(const wire::SearchState& state, std::uint64_t step);
 
 // The combined results of StepTasks.
 struct StepResults {
+  void add_task(const StepTask& task, const TaskResult& result);
+
   IntervalSet intervals;
   RunTable output;  // All that the tasks have written, for any owner.
   wire::RoundSummary summary;

@@ -10,6 +10,19 @@
 #include "search/matrices/table_writer.h"
 
 namespace neroli {
+namespace {
+
+std::vector<BandIndex> list_target_bands(const CrossingList& list) {
+  std::vector<BandIndex> bands;
+  for (const CrossingList::Crossing& crossing : list.crossings) {
+    const BandIndex band = crossing.target_matrix / kMatricesPerBand;
+    const auto next = std::ranges::lower_bound(bands, band);
+    if (next == bands.end() || *next != band) bands.insert(next, band);
+  }
+  return bands;
+}
+
+}  // namespace
 
 BandBuilder::BandBuilder(const MatrixPlan& plan, WordPool& pool, std::size_t max_bytes,
                          std::function<void(std::size_t)> charge_bytes)
@@ -84,7 +97,7 @@ BandTables BandBuilder::build_tables(BandIndex index) {
   const MatrixBand band = plan_.find_band(index);
   TableLimit limit(max_bytes_, charge_bytes_);
   // Offset 0 means that there is no table.
-  tables_ = {.layout = band.get_layout(), .words = std::move(tables_.words)};
+  tables_ = {.layout = band.get_layout(), .target_bands = {}, .words = std::move(tables_.words)};
   tables_.words.assign(1, 0);
   for (const Side side : kSides) tables_.line_counts[side] = band.strips[side].get_line_counts();
   constexpr std::size_t kBytesPerLine = 32;
@@ -99,6 +112,7 @@ BandTables BandBuilder::build_tables(BandIndex index) {
   write_goal_masks(plan_.rules.goals, lines_, limit, tables_);
   const std::vector<std::uint32_t> shuffle_words =
       write_products(plan_, crossings_, get_vector_shape(), limit, tables_);
+  tables_.target_bands = list_target_bands(crossings_);
   limit.clear_values(crossings_.ranges);
   limit.clear_values(crossings_.maps);
   limit.clear_values(crossings_.crossings);

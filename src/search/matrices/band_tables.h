@@ -95,7 +95,8 @@ struct BandTables {
   // By matrix index modulo 4, if the band has a goal position: for each row, the offset of
   // the bitmap of its goal columns.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};
-  TableOffset shuffles = 0;  // They come last, because a visit can skip most of them.
+  TableOffset shuffles = 0;             // They come last, because a visit can skip most of them.
+  std::vector<BandIndex> target_bands;  // Of the products, ascending.
   // A whole panel can be read at any offset.
   std::vector<std::uint32_t> words;
 };

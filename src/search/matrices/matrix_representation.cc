@@ -113,6 +113,16 @@ class MatrixRepresentation final : public Representation {
     return loads;
   }
 
+  // Moves are reversible, so the targets of a band's products are also its sources.
+  void visit_neighbors(std::span<const PrefixInterval> intervals,
+                       const NeighborVisitor& visit) const override {
+    for (const auto& [first, last] : intervals) {
+      for (KeyWord band = first; band <= last && band < plan_->band_count; ++band) {
+        if (const auto tables = cache_.peek_tables(band)) visit(band, tables->target_bands);
+      }
+    }
+  }
+
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
     std::optional<Position> smallest;
     RecordBuffer buffer;

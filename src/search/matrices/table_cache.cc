@@ -45,6 +45,10 @@ std::shared_ptr<const BandTables> TableCache::find_tables(std::uint64_t band, st
   return entry.tables;
 }
 
+std::shared_ptr<const BandTables> TableCache::peek_tables(std::uint64_t band) {
+  return lock_entry(band).entry.tables;
+}
+
 std::shared_ptr<const BandTables> TableCache::get_tables(std::uint64_t band, std::uint64_t depth,
                                                          BandBuilder& builder) {
   if (auto tables = find_tables(band, depth)) return tables;
@@ -69,7 +73,8 @@ void TableCache::prepare_tables(std::uint64_t band, BandBuilder& builder) {
 std::shared_ptr<const BandTables> TableCache::add_tables(std::uint64_t band, BandBuilder& builder) {
   auto tables = std::make_shared<const BandTables>(builder.build_tables(band));
   const std::size_t byte_count =
-      sizeof(BandTables) + (tables->words.capacity() * sizeof(std::uint32_t));
+      sizeof(BandTables) +
+      ((tables->words.capacity() + tables->target_bands.capacity()) * sizeof(std::uint32_t));
   // Every depth visits the bands in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {

@@ -24,6 +24,8 @@ class TableCache {
                                                BandBuilder& builder);
   // Returns nullptr unless the tables are cached.
   std::shared_ptr<const BandTables> find_tables(std::uint64_t band, std::uint64_t depth);
+  // The same, without counting as a visit.
+  std::shared_ptr<const BandTables> peek_tables(std::uint64_t band);
   // Builds the tables of a band that has never been visited, if memory is ample. They do not count
   // as idle before their first visit. Throws RepresentationError.
   void prepare_tables(std::uint64_t band, BandBuilder& builder);

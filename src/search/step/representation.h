@@ -21,6 +21,8 @@ struct MergedRuns {
 using RunFilter = std::function<bool(const PrefixInterval&)>;
 using RunVisitor = std::function<void(const Run&)>;
 using RunSource = std::function<void(const RunFilter&, const RunVisitor&)>;
+using NeighborVisitor =
+    std::function<void(KeyWord prefix, std::span<const std::uint32_t> neighbors)>;
 
 // Defines the records that partition one puzzle's positions. The engine moves, spills and recovers
 // runs of records by their prefixes alone. Single positions cross this interface as keys of the
@@ -60,6 +62,11 @@ class Representation {
   // Returns, by prefix from 0, the cost of the tables that its owner must build, as a number of
   // keys. A representation without such tables returns none.
   [[nodiscard]] virtual std::vector<std::uint32_t> list_table_loads() const { return {}; }
+
+  // Visits, in ascending order, the prefixes of `intervals` whose tables exist. The ascending
+  // neighbors of a prefix include all others whose steps can write a candidate for it.
+  virtual void visit_neighbors(std::span<const PrefixInterval> /*intervals*/,
+                               const NeighborVisitor& /*visit*/) const {}
 
   // Returns the size of the tables that its steps add to, and that cannot be evicted on their own.
   [[nodiscard]] virtual std::size_t get_growing_table_bytes() const { return 0; }

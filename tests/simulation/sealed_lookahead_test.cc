@@ -1,0 +1,85 @@
+// Searches of bit matrices whose members run the next step on the bands with sealed input.
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kConversionDepth = 10;
+constexpr const char* kLookaheadProbe = "engine.sealed_lookahead";
+
+// The parameter is the node count. Beyond 4, the members relay runs, and 7 leave a row incomplete.
+class SealedLookaheadTest : public ::testing::TestWithParam<std::size_t> {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_large_job_scenario(GetParam(), 1);
+    scenario.options.work_duration = {1ms, 2ms, 0.05, 100ms};
+    scenario.tuning.conversion_depth = kConversionDepth;
+    scenario.tuning.has_small_bands = true;
+    scenario.tuning.min_lookahead_key_count = 1;
+    scenario.tuning.max_mesh_size = 4;
+    return scenario;
+  }
+
+  [[nodiscard]] static bool wait_for_lookahead(RunningJob& job) {
+    const std::uint64_t earlier_count = job.count_probes(kLookaheadProbe);
+    return job.simulator.run_until(
+        [&] { return job.count_probes(kLookaheadProbe) > earlier_count; }, 60s);
+  }
+
+  const SolvedPuzzle& puzzle_ = get_large_job_puzzle();
+};
+
+TEST_P(SealedLookaheadTest, ExpandsEachPositionOnce) {
+  RunningJob job(create_scenario(), kConversionDepth);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(statistics.positions_expanded, puzzle_.result.reachable_positions);
+  EXPECT_GT(job.count_probes(kLookaheadProbe), 0);
+  EXPECT_EQ(job.count_probes("engine.send_watermark") > 0,
+            job.count_probes("engine.multistage_round") > 0);
+}
+
+TEST_P(SealedLookaheadTest, SurvivesAWipeAfterEachOfSeveralLookaheads) {
+  RunningJob job(create_scenario(), kConversionDepth);
+  for (NodeId node_id = 1; node_id < 4; ++node_id) {
+    ASSERT_TRUE(wait_for_lookahead(job));
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(1s);
+  }
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+}
+
+TEST_P(SealedLookaheadTest, HandoverRepeatsNothing) {
+  RunningJob job(create_scenario());
+  ASSERT_TRUE(wait_for_lookahead(job));
+  job.cluster.get_service(2).hand_over_searches(
+      [&job] { job.simulator.schedule_action({}, [&job] { job.simulator.crash_node(2); }); });
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(statistics.positions_expanded, puzzle_.result.reachable_positions);
+}
+
+TEST_P(SealedLookaheadTest, EndsWithItsPhase) {
+  LargeJob job(create_scenario(), puzzle_);
+  job.submit_job(0, {.find_hardest_start = true});
+  const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+  EXPECT_EQ(outcome.result, puzzle_.result);
+  EXPECT_EQ(outcome.hardest_start, puzzle_.hardest_start);
+  EXPECT_EQ(outcome.statistics.recoveries, 0);
+
+  job.submit_job(0, {.solution_only = true, .method = SearchMethod::kExhaustive});
+  PuzzleResult expected_result = puzzle_.result;
+  expected_result.clear_counts();
+  EXPECT_EQ(job.wait_for_end(0).outcome.value().result, expected_result);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SealedLookaheadTest, ::testing::Values(4, 7, 9));
+
+}  // namespace
+}  // namespace neroli::simulation
