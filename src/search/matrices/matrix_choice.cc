@@ -217,8 +217,14 @@ bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> 
                          std::uint64_t max_position_count, std::uint64_t memory_bytes) {
   const double max_count =
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
+  // The conversion's cost doubles with each postponement, and a search that ends early visits few
+  // bands. The more the legal positions exceed the break-even, the less of it must be certain.
+  constexpr double kMinCertainShare = 1.0 / 16;
+  const double break_even_count = compute_break_even_count(plan);
+  const double certain_share = std::clamp(break_even_count / max_count, kMinCertainShare, 1.0);
   return can_cache_tables(plan, memory_bytes) &&
-         estimate_saved_expansions(histogram, max_count) >= compute_break_even_count(plan);
+         estimate_saved_expansions(histogram, max_count) >=
+             std::max(kMinBreakEvenCount, certain_share * break_even_count);
 }
 
 }  // namespace neroli
