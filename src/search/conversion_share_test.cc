@@ -31,7 +31,7 @@ double compute_conversion_share(const std::string& name, std::uint64_t memory_by
     position_count += histogram.emplace_back(count.get<std::uint64_t>());
     const bool awaits_goal =
         !puzzle.goals.empty() && (goal_depth.is_null() || goal_depth >= histogram.size());
-    if (catalog.is_choice_due(histogram, position_count, /*machine_count=*/1) &&
+    if (catalog.is_choice_due(histogram, position_count) &&
         catalog.choose_next(histogram, max_position_count, /*machine_count=*/1, awaits_goal, {})
                 .kind == RepresentationKind::kMatrices)
       break;
@@ -52,8 +52,8 @@ TEST(ConversionShareTest, DenseDesignsConvertEarly) {
 TEST(ConversionShareTest, SlowlyGrowingDesignsConvertBeforeTheirWideDepths) {
   EXPECT_LT(compute_conversion_share("greyhound-bus"), 0.01);
   EXPECT_LT(compute_conversion_share("sliding-piece-2g"), 0.015);
-  EXPECT_LT(compute_conversion_share("sliding-step-40g"), 0.02);
-  EXPECT_LT(compute_conversion_share("sliding-step-2g"), 0.05);
+  EXPECT_LT(compute_conversion_share("sliding-step-40g"), 0.002);
+  EXPECT_LT(compute_conversion_share("sliding-step-2g"), 0.02);
   EXPECT_LT(compute_conversion_share("distinct-mixed"), 0.2);
 }
 

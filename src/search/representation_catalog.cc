@@ -12,21 +12,6 @@
 #include "search/positions/position_representation.h"
 
 namespace neroli {
-namespace {
-
-// The share of the matrices' moves that leave a machine grows with the machines, until single
-// positions are faster. journal/distributed-matrices.md has the measurements.
-constexpr std::size_t kMaxMatrixMachineCount = 24;
-
-bool can_matrices_use_machines(const MatrixPlan& plan, double machine_count) {
-  constexpr double kPositionsPerMachinePair = 3e6;
-  constexpr double kPositionsPerLineAndMachine = 9;
-  return plan.graph.count_words() >=
-         (machine_count - 1) * std::max(kPositionsPerMachinePair * machine_count,
-                                        kPositionsPerLineAndMachine * plan.estimate_size());
-}
-
-}  // namespace
 
 MemoryAccountant create_table_budget(const MemoryAccountant& accountant) {
   return MemoryAccountant(accountant.get_capacity_bytes() / 2);
@@ -160,21 +145,18 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
 bool RepresentationCatalog::expects_matrices(std::uint64_t max_position_count,
                                              std::size_t machine_count,
                                              const std::stop_token& stop_token) {
-  if (machine_count > kMaxMatrixMachineCount) return false;
   const auto memory = std::make_shared<PlanMemory>(*this);
   const std::shared_ptr<const MatrixPlan> plan =
       propose_dense_matrix_plan(puzzle_, max_position_count, accountant_.get_capacity_bytes(),
                                 memory->create_limits(stop_token));
-  if (!plan || !can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return false;
+  if (!plan || !can_matrices_use_machines(*plan, machine_count)) return false;
   keep_matrix_plan(plan, memory);
   return true;
 }
 
 bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogram,
-                                          std::uint64_t position_count,
-                                          std::size_t machine_count) const {
-  return puzzle_.kind == PuzzleKind::kSliding && machine_count <= kMaxMatrixMachineCount &&
-         is_matrix_choice_due(histogram, position_count);
+                                          std::uint64_t position_count) const {
+  return puzzle_.kind == PuzzleKind::kSliding && is_matrix_choice_due(histogram, position_count);
 }
 
 RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram,
@@ -195,7 +177,7 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
     }
     keep_matrix_plan(plan, memory);
   }
-  if (!can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return {};
+  if (!can_matrices_use_machines(*plan, machine_count)) return {};
   if (compute_min_memory_bytes(*plan) > member_capacity_bytes_ ||
       (awaits_goal && should_await_goal(*plan, histogram)))
     return {};

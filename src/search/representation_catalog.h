@@ -65,7 +65,7 @@ class RepresentationCatalog {
 
   // Returns true if a search of single positions must call choose_next after these depths.
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
-                                   std::uint64_t position_count, std::size_t machine_count) const;
+                                   std::uint64_t position_count) const;
   // Returns the representation that such a search continues with, which can be the same. The search
   // is assumed to end at `max_position_count` positions, at the latest. While it `awaits_goal`, it
   // avoids tables that would delay the solution.

@@ -232,7 +232,7 @@ bool MemberTable::is_choice_due() const {
          (state_.depth() == context_->node.tuning.conversion_depth ||
           context_->prepared->catalog.is_choice_due(
               {histogram.data(), histogram.data() + histogram.size()},
-              count_phase_positions(state_), get_machine_count()));
+              count_phase_positions(state_)));
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,

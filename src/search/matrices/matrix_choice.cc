@@ -213,13 +213,27 @@ bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> hi
              std::max(kMinDelayCount, kMaxDelayFactor * position_count);
 }
 
+// Matrices send more bytes than positions, and a band has one owner. The share of the moves that
+// leave a machine grows ever more slowly. journal/distributed-matrices.md has the measurements.
+bool can_matrices_use_machines(const MatrixPlan& plan, std::size_t machine_count) {
+  constexpr double kPositionsPerMachinePair = 3e6;
+  constexpr double kMaxPositionsPerMachine = 2e8;
+  constexpr double kPositionsPerLineAndPeer = 9;
+  const auto peer_count = static_cast<double>(machine_count - 1);
+  const double position_count = plan.graph.count_words();
+  return position_count >= peer_count * std::min(kPositionsPerMachinePair * (peer_count + 1),
+                                                 kMaxPositionsPerMachine) &&
+         position_count >= kPositionsPerLineAndPeer * plan.estimate_size() *
+                               std::min(peer_count, 4 * std::sqrt(peer_count));
+}
+
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
                          std::uint64_t max_position_count, std::uint64_t memory_bytes) {
   const double max_count =
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
   // The conversion's cost doubles with each postponement, and a search that ends early visits few
   // bands. The more the legal positions exceed the break-even, the less of it must be certain.
-  constexpr double kMinCertainShare = 1.0 / 16;
+  constexpr double kMinCertainShare = 1.0 / 8;
   const double break_even_count = compute_break_even_count(plan);
   const double certain_share = std::clamp(break_even_count / max_count, kMinCertainShare, 1.0);
   return can_cache_tables(plan, memory_bytes) &&

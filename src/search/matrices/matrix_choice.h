@@ -45,6 +45,9 @@ std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan);
 // take several times as long as the search so far, and waiting hardly delays the final result.
 bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> histogram);
 
+// Returns false if single positions are faster on so many machines, even if all are reachable.
+bool can_matrices_use_machines(const MatrixPlan& plan, std::size_t machine_count);
+
 // Returns true if the rest of the search is likely to repay the plan's tables. The search is
 // assumed to end at `max_position_count` positions, at the latest.
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

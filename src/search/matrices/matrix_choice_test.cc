@@ -39,6 +39,19 @@ TEST(MatrixChoiceTest, CutsNumberedTilesAcrossTheirShortSide) {
   EXPECT_FALSE(reads_by_column("['.A', 'BC', 'DE', 'FG']"));
 }
 
+TEST(MatrixChoiceTest, MoreMachinesNeedALargerDesign) {
+  const auto can_use_machines = [](const std::string& name, std::size_t machine_count) {
+    const Puzzle puzzle =
+        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    return can_matrices_use_machines(*choose_matrix_plan(puzzle, get_matrix_plan_limits(1U << 30)),
+                                     machine_count);
+  };
+  EXPECT_TRUE(can_use_machines("sliding-step-2g", 9));
+  EXPECT_FALSE(can_use_machines("sliding-step-2g", 64));
+  EXPECT_TRUE(can_use_machines("sliding-step-40g", 64));
+  EXPECT_TRUE(can_use_machines("large/stairwell-piece", 600));
+}
+
 TEST(MatrixChoiceTest, OnlyLargeDensePlansReplaceWeightedPositions) {
   const auto has_dense_plan = [](const std::string& name, std::uint64_t max_position_count) {
     const Puzzle puzzle =

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "base/errors.h"
 
@@ -42,6 +43,22 @@ std::uint32_t choose_cut_level(const ItemBoard& board, const WordGraph& graph) {
   throw RepresentationError("bit matrices cannot hold so many arrangements of half of the board");
 }
 
+// Most crossings only exchange a one-cell piece with an empty cell, which keeps the outline of the
+// cut. Their counts are therefore least significant.
+std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const WordGraph& graph,
+                                                  const WordGraph::Level& cut) {
+  ItemCounts large_fields = 0;
+  for (const Item& item : board.get_items())
+    large_fields |= count_cells(item.cells) > 1 ? item.count_field : 0;
+  std::vector<WordGraph::NodeIndex> nodes(cut.node_count);
+  std::iota(nodes.begin(), nodes.end(), cut.first_node);
+  std::ranges::sort(nodes, {}, [&](WordGraph::NodeIndex node) {
+    const auto [counts, cells] = graph.get_suffix(node);
+    return std::tuple(counts & large_fields, cells, counts);
+  });
+  return nodes;
+}
+
 void require_band_count(double band_count, const MatrixPlanLimits& limits) {
   if (band_count > kMaxBandCount) {
     throw RepresentationError(
@@ -68,11 +85,8 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
       blocks_by_node(get_cut().node_count) {
   const std::uint32_t max_area = kMaxMatrixArea >> (parameters / kOrientationCount);
   require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
-  std::vector<WordGraph::NodeIndex> nodes(get_cut().node_count);
-  std::iota(nodes.begin(), nodes.end(), get_cut().first_node);
-  std::ranges::sort(nodes, {}, [&](WordGraph::NodeIndex index) { return graph.get_suffix(index); });
-  blocks.reserve(nodes.size());
-  for (const WordGraph::NodeIndex node : nodes) {
+  blocks.reserve(get_cut().node_count);
+  for (const WordGraph::NodeIndex node : order_cut_nodes(board, graph, get_cut())) {
     MatrixBlock block{.node = node,
                       .first_band = band_count,
                       .first_boundary = static_cast<std::uint32_t>(boundaries.size())};

@@ -51,8 +51,9 @@ struct MatrixPlanLimits {
 };
 
 // Cuts a puzzle's words at one level of their graph, and numbers every legal position. Neighboring
-// blocks have the same large pieces on each side, and neighboring strips the same items next to the
-// cut, so few moves leave an interval of bands. It has no array by band. Immutable.
+// blocks have the same large pieces on each side and the same outline, and neighboring strips the
+// same items next to the cut, so few moves leave an interval of bands. It has no array by band.
+// Immutable.
 struct MatrixPlan {
   static constexpr double kLinesPerBlock = 500;  // The fixed cost of a block.
 

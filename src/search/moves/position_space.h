@@ -95,7 +95,7 @@ class PositionSpace {
 };
 
 // Changes whenever the key of any position changes. Logs of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 9;
+inline constexpr std::uint32_t kKeyEncodingVersion = 10;
 
 // The top bit of every key word is 0.
 inline constexpr int kMaxWordBitCount = 63;
