@@ -40,6 +40,18 @@ double compute_break_even_count(const MatrixPlan& plan) {
   return std::max(kMinBreakEvenCount, kPositionsPerLine * plan.estimate_size());
 }
 
+// Returns the forecast that a conversion needs if the search can reach `max_count` positions. The
+// conversion's cost doubles with each postponement, so a design that can repay its tables many
+// times converts early. If it ends soon after all, it has visited only some of its bands.
+double compute_required_count(const MatrixPlan& plan, double max_count) {
+  constexpr double kMinShare = 1.0 / 8;
+  // Below this forecast, a later conversion takes only seconds of one thread.
+  constexpr double kMinReducedCount = 300e6;
+  const double count = compute_break_even_count(plan);
+  return std::min(count,
+                  std::max(kMinReducedCount, count * std::max(count / max_count, kMinShare)));
+}
+
 // With less memory, most tables are built again at every depth.
 bool can_cache_tables(const MatrixPlan& plan, std::uint64_t memory_bytes) {
   constexpr double kMinBytesPerLine = 4;
@@ -231,14 +243,8 @@ bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> 
                          std::uint64_t max_position_count, std::uint64_t memory_bytes) {
   const double max_count =
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
-  // The conversion's cost doubles with each postponement, and a search that ends early visits few
-  // bands. The more the legal positions exceed the break-even, the less of it must be certain.
-  constexpr double kMinCertainShare = 1.0 / 8;
-  const double break_even_count = compute_break_even_count(plan);
-  const double certain_share = std::clamp(break_even_count / max_count, kMinCertainShare, 1.0);
   return can_cache_tables(plan, memory_bytes) &&
-         estimate_saved_expansions(histogram, max_count) >=
-             std::max(kMinBreakEvenCount, certain_share * break_even_count);
+         estimate_saved_expansions(histogram, max_count) >= compute_required_count(plan, max_count);
 }
 
 }  // namespace neroli
