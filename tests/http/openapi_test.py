@@ -46,6 +46,24 @@ class OpenApiTest(ClusterTestCase):
             svg = self.call_api("GET", JOB_PATH + "/{image}.svg", 200, id=job["id"], image=image)
             self.assertTrue(ElementTree.fromstring(svg).tag.endswith("svg"))
 
+    def test_rule_keys_and_moves_of_several_pieces(self):
+        text = """
+            start = ["Ab..", "...."]
+            goal = ["..Ab", "...."]
+            thin_walls = ["DD..", "R..."]
+            stops.A = ["+.+.", "++++"]
+        """
+        job = self.submit_job(text, metric="push", wait=60)
+        self.assertEqual(job["result"]["solution"], [{"piece": "A", "with": ["b"], "path": "RR"}])
+        self.assertEqual(job["card_notation"], ["A+b:R2"])
+        resolved = self.call_api("GET", JOB_PATH + "/puzzle", 200, id=job["id"])
+        self.assertEqual(
+            (resolved["right_thin_walls"], resolved["bottom_thin_walls"]), ([4], [0, 1])
+        )
+        self.assertEqual(
+            [piece.get("stops") for piece in resolved["pieces"]], [[0, 2, 4, 5, 6, 7], None]
+        )
+
     def test_submission_options(self):
         name = '<b> "é" + v1.2/3'
         first = self.submit_job(PARKING_LINE, format="fogleman", name=name, wait=60)

@@ -55,9 +55,10 @@ std::string find_wrong_solution_bound(const SolvedPuzzle& puzzle, const SearchPr
              : "best_known_solution does not replay";
 }
 
-RepresentationCheck check_random_bounded_search(std::uint64_t seed) {
-  Random random(seed);
-  const SolvedPuzzle puzzle = solve_puzzle("checked", draw_puzzle_with_goal(random));
+namespace {
+
+RepresentationCheck check_bounded_search(const SolvedPuzzle& puzzle, std::uint64_t seed,
+                                         Random& random) {
   Scenario scenario = create_large_job_scenario(random.draw_integer(1, 5), seed);
   scenario.options.max_thread_count = 2;
   scenario.tuning = draw_scenario(seed, scenario.options.node_count).tuning;
@@ -91,6 +92,20 @@ RepresentationCheck check_random_bounded_search(std::uint64_t seed) {
       search_count * (statistics.recoveries + 1) * puzzle.result.reachable_positions)
     return {"", "a position was expanded twice for one limit"};
   return {"", compare_bounded_outcome(last_job, puzzle)};
+}
+
+}  // namespace
+
+RepresentationCheck check_random_bounded_search(std::uint64_t seed) {
+  Random random(seed);
+  return check_bounded_search(solve_puzzle("checked", draw_puzzle_with_goal(random)), seed, random);
+}
+
+RepresentationCheck check_bounded_search_with_rules(std::uint64_t seed) {
+  Random random(seed);
+  Puzzle puzzle;
+  while (puzzle.goals.empty()) puzzle = generate_random_rule_puzzle(random.draw_bits() >> 32);
+  return check_bounded_search(solve_puzzle("checked", puzzle), seed, random);
 }
 
 }  // namespace neroli::simulation

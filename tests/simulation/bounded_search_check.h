@@ -17,5 +17,7 @@ std::string find_wrong_solution_bound(const SolvedPuzzle& puzzle, const SearchPr
 // draws the kind of puzzle, the tuning, whether the search is forced or replaces an exhaustive one,
 // and whether nodes restart without their position files.
 RepresentationCheck check_random_bounded_search(std::uint64_t seed);
+// The same for a puzzle with thin walls, stops or groups.
+RepresentationCheck check_bounded_search_with_rules(std::uint64_t seed);
 
 }  // namespace neroli::simulation

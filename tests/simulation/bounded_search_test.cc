@@ -68,6 +68,13 @@ TEST(BoundedSearchTest, EqualsTheReferenceOnRandomPuzzles) {
   }
 }
 
+TEST(BoundedSearchTest, EqualsTheReferenceOnRandomPuzzlesWithRuleKeys) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const RepresentationCheck check = check_bounded_search_with_rules(seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
 TEST(BoundedSearchTest, SurvivesTheLossOfAMemberOrTheDriver) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);

@@ -34,6 +34,11 @@ RepresentationCheck check_random_wide_keys(std::uint64_t seed) {
   return check_representation(generate_wide_puzzle(seed), RepresentationKind::kPositions, seed);
 }
 
+RepresentationCheck check_random_rules(std::uint64_t seed) {
+  if (seed % 3 != 0) return check_bounded_search_with_rules(seed);
+  return check_representation(generate_random_rule_puzzle(seed), RepresentationKind::kAuto, seed);
+}
+
 RepresentationCheck check_random_divergence(std::uint64_t seed) {
   return check_divergence(draw_divergence(seed));
 }
@@ -71,6 +76,7 @@ int run_program(int argument_count, char** arguments) {
         std::tuple("--matrices", &check_random_matrices, "bit matrices"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
         std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
+        std::tuple("--rules", &check_random_rules, "thin walls, stops and groups"),
         std::tuple("--wide", &check_random_wide_keys, "keys of several words")}) {
     app.add_flag_callback(
         flag, [&run_check, check] { run_check = check; },

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "puzzle/canonical_form.h"
+#include "puzzle/rule_keys.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
 #include "testing/puzzle_generator/random_puzzle.h"
@@ -19,6 +20,7 @@ namespace {
 
 // Solving a puzzle costs more than simulating its search, so seeds share a pool.
 constexpr std::uint64_t kRandomPuzzleCount = 300;
+constexpr std::uint64_t kRulePuzzleCount = 33;  // The last of those have the rule keys.
 constexpr std::uint64_t kWeightedPuzzleCount = 40;
 constexpr std::uint64_t kWidePuzzleCount = 10;
 constexpr std::array kWorkloadNames = {
@@ -41,7 +43,7 @@ SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle) {
   const ReferenceOptions options{.thread_count = 1};
   SolvedPuzzle solved{name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
                       find_reference_hardest_start(puzzle, options),
-                      puzzle.kind == PuzzleKind::kParking};
+                      puzzle.kind == PuzzleKind::kParking && !has_rule_keys(puzzle)};
   CHECK(verify_result(puzzle, solved.result).empty(),
         "the reference solution of {} does not replay", name);
   return solved;
@@ -56,7 +58,8 @@ const SolvedPuzzle& draw_puzzle(Random& random) {
   const std::uint64_t seed =
       random.draw_integer(1, kRandomPuzzleCount + kWeightedPuzzleCount + kWidePuzzleCount);
   return get_solved_puzzle(fmt::format("random-{}", seed), [seed] {
-    if (seed <= kRandomPuzzleCount) return generate_random_puzzle(seed);
+    if (seed <= kRandomPuzzleCount - kRulePuzzleCount) return generate_random_puzzle(seed);
+    if (seed <= kRandomPuzzleCount) return generate_random_rule_puzzle(seed);
     return seed <= kRandomPuzzleCount + kWeightedPuzzleCount ? generate_weighted_puzzle(seed)
                                                              : generate_wide_puzzle(seed);
   });

@@ -29,6 +29,14 @@ TEST(RepresentationCheckTest, WeightedPositionsEqualTheReference) {
   }
 }
 
+TEST(RepresentationCheckTest, RuleKeysEqualTheReference) {
+  for (std::uint64_t seed = 0; seed < 154; ++seed) {
+    const RepresentationCheck check =
+        check_representation(generate_random_rule_puzzle(seed), RepresentationKind::kAuto, seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
 TEST(RepresentationCheckTest, KeysOfSeveralWordsEqualTheReference) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const RepresentationCheck check =
