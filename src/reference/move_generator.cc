@@ -77,8 +77,10 @@ MoveGenerator::MoveGenerator(const Puzzle& puzzle)
     }
     classes_.push_back(std::move(rules));
   }
-  for (std::size_t index = 0; index < pieces_.size(); ++index)
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
     single_pieces_.push_back({.members = {index}});
+    is_obstacle_[index] = true;
+  }
 }
 
 void MoveGenerator::mark_pieces(const PieceAnchors& anchors) {
@@ -90,26 +92,20 @@ void MoveGenerator::mark_pieces(const PieceAnchors& anchors) {
   }
 }
 
-std::optional<int> MoveGenerator::step_group(const PieceAnchors& anchors, const Group& group,
-                                             int shift, std::size_t direction) const {
-  int next_shift = 0;
-  for (const std::size_t member : group.members) {
-    const ClassRules& rules = get_rules(member);
-    const CellIndex anchor = rules.steps[anchors[member] + shift][direction];
-    if (anchor == kNoCell) return std::nullopt;
-    for (const int offset : rules.cell_offsets) {
-      const std::size_t occupant = occupants_[anchor + offset];
-      if (occupant == kNoPiece || occupant == member) continue;
-      if (group.members.size() == 1 || std::ranges::count(group.members, occupant) == 0)
-        return std::nullopt;
-    }
-    next_shift = anchor - anchors[member];
+inline CellIndex MoveGenerator::take_step(const ClassRules& rules, CellIndex anchor,
+                                          std::size_t direction) const {
+  const CellIndex next = rules.steps[anchor][direction];
+  if (next == kNoCell) return kNoCell;
+  for (const int offset : rules.cell_offsets) {
+    if (is_obstacle_[occupants_[next + offset]]) return kNoCell;
   }
-  return next_shift;
+  return next;
 }
 
 void MoveGenerator::find_destinations(const PieceAnchors& anchors, const Group& group) {
   const CellIndex origin = anchors[group.members.front()];
+  const ClassRules& rules = get_rules(group.members.front());
+  for (const std::size_t member : group.members) is_obstacle_[member] = false;
   destinations_.assign(1, {});
   is_visited_[origin] = 1;
   for (std::size_t index = 0; index < destinations_.size(); ++index) {
@@ -118,15 +114,20 @@ void MoveGenerator::find_destinations(const PieceAnchors& anchors, const Group& 
     const bool can_turn = (index == 0 && !group.direction) || puzzle_->metric == Metric::kPiece;
     for (std::size_t direction = 0; direction < kDirections.size(); ++direction) {
       if (!can_turn && direction != group.direction.value_or(current.direction)) continue;
-      const std::optional<int> shift = step_group(anchors, group, current.shift, direction);
-      if (!shift || is_visited_[origin + *shift] != 0) continue;
-      is_visited_[origin + *shift] = 1;
-      destinations_.push_back({.shift = *shift,
+      const CellIndex anchor = take_step(rules, origin + current.shift, direction);
+      if (anchor == kNoCell || is_visited_[anchor] != 0) continue;
+      const auto is_blocked = [&](std::size_t member) {
+        return take_step(get_rules(member), anchors[member] + current.shift, direction) == kNoCell;
+      };
+      if (std::any_of(group.members.begin() + 1, group.members.end(), is_blocked)) continue;
+      is_visited_[anchor] = 1;
+      destinations_.push_back({.shift = anchor - origin,
                                .parent_index = static_cast<std::uint16_t>(index),
                                .direction = static_cast<std::uint8_t>(direction)});
     }
   }
   for (const Destination& destination : destinations_) is_visited_[origin + destination.shift] = 0;
+  for (const std::size_t member : group.members) is_obstacle_[member] = true;
 }
 
 bool MoveGenerator::are_on_stops(const PieceAnchors& anchors, const Group& group, int shift) const {

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -72,9 +71,9 @@ class MoveGenerator {
 
   void mark_pieces(const PieceAnchors& anchors);
   void find_destinations(const PieceAnchors& anchors, const Group& group);
-  // Returns the shift after one more step, or nullopt if some member cannot take it.
-  [[nodiscard]] std::optional<int> step_group(const PieceAnchors& anchors, const Group& group,
-                                              int shift, std::size_t direction) const;
+  // Returns the next anchor, or kNoCell if the step is illegal or ends on an obstacle.
+  [[nodiscard]] CellIndex take_step(const ClassRules& rules, CellIndex anchor,
+                                    std::size_t direction) const;
   [[nodiscard]] bool are_on_stops(const PieceAnchors& anchors, const Group& group, int shift) const;
   static void move_group(PieceAnchors& anchors, const Group& group, int shift);
   void sort_classes(PieceAnchors& anchors, const Group& group) const;
@@ -88,8 +87,9 @@ class MoveGenerator {
   std::vector<ClassRules> classes_;
   std::vector<Group> single_pieces_;
   GroupRules group_rules_;
-  std::vector<std::uint8_t> occupants_;   // Piece index or kNoPiece, by cell.
-  std::vector<std::uint8_t> is_visited_;  // By anchor; all zero between calls.
+  std::vector<std::uint8_t> occupants_;           // Piece index or kNoPiece, by cell.
+  std::vector<std::uint8_t> is_visited_;          // By anchor; all zero between calls.
+  std::array<bool, kNoPiece + 1> is_obstacle_{};  // By occupant: true for each piece that rests.
   std::vector<Destination> destinations_;
   Position neighbor_;
 };

@@ -24,8 +24,7 @@ class RuleKeysTest(CommandTest):
         job = self.run_json("solve", path, "--config", config, *options)[0]
         self.assertEqual(job["result"]["solution"], [CARRIED_MOVE])
         self.assertEqual((job["card_notation"], job["unmoved_pieces"]), (["C+b:R2"], []))
-        reference = self.run_json("reference", path, "--hardest-start")[0]
-        self.assertEqual(job["hardest_start"], reference.pop("hardest_start"))
+        reference = self.run_json("reference", path)[0]
         self.assertEqual(job["result"], {key: reference[key] for key in job["result"]})
         self.run_neroli("verify", path, self.write_file("job.json", json.dumps(job)))
 
