@@ -54,6 +54,11 @@ TEST(StopsTest, ConstrainTheFirstCellAtTheEndOfTheMove) {
               ElementsAre("AR3"));
 }
 
+TEST(StopsTest, StartWithStepsButNoMoveGetsAWarning) {
+  EXPECT_THAT(resolve_puzzle({.start = "A..", .stops = {{"A", "+.."}}}).warnings,
+              ElementsAre(testing::Field(&Diagnostic::message, "the start has no legal move")));
+}
+
 TEST(StopsTest, DistinguishOtherwiseIdenticalPieces) {
   const Puzzle puzzle =
       resolve_puzzle({.start = "ABCD.", .stops = {{"A", "++++."}, {"B", "+++++"}, {"D", "++++."}}})

@@ -116,6 +116,17 @@ std::span<const GroupMove> ScalarGenerator::find_moves(std::span<const CellIndex
   return moves_;
 }
 
+bool ScalarGenerator::has_move(std::span<const CellIndex> anchors) {
+  place_pieces(anchors);
+  const auto can_move = [&](const MoveGroup& group) {
+    search_paths(group);
+    return std::ranges::any_of(nodes_ | std::views::drop(1), [&](const PathNode& node) {
+      return can_stop(group.members, node.distance);
+    });
+  };
+  return std::ranges::any_of(group_finder_.find_groups(rules_, anchors, occupants_), can_move);
+}
+
 void ScalarGenerator::apply_move(const GroupMove& move, std::span<CellIndex> position) const {
   for (const PieceIndex member : move.members) position[member] += move.distance;
   for (const PieceIndex member : move.members)

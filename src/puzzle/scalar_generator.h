@@ -42,6 +42,9 @@ class ScalarGenerator {
   // Returns one move per group and destination. Allocates only while its arrays grow.
   std::span<const GroupMove> find_moves(std::span<const CellIndex> anchors);
 
+  // Returns true if find_moves has a result, and stops at the first one.
+  bool has_move(std::span<const CellIndex> anchors);
+
   // Applies `move` to `position`, and sorts the anchors of the members' classes.
   void apply_move(const GroupMove& move, std::span<CellIndex> position) const;
 

@@ -81,7 +81,7 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
                             "the parity of the tiles' permutation rules the goal out, so the "
                             "puzzle is unsolvable; exchange two tiles to change it"});
   }
-  if (ScalarGenerator(puzzle).find_moves(get_start_position(puzzle)).empty()) {
+  if (!ScalarGenerator(puzzle).has_move(get_start_position(puzzle))) {
     warnings.push_back({.key = "start", .message = "the start has no legal move"});
   }
   return warnings;

@@ -211,6 +211,8 @@ std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_b
 
 std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t effort_divisor) {
   constexpr std::size_t kMaxSuccessorWordCount = 2'000'000;
+  // Carried subsets can give the start alone a gigabyte of successors.
+  constexpr std::size_t kMaxStartWordCount = 16'000'000;
   constexpr std::size_t kStateBudget = 400'000;
   // All samples can be too low together, and their range then understates the error.
   constexpr double kSamplingMargin = 1.5;
@@ -219,7 +221,7 @@ std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t 
       (space->get_max_move_count() + 1) * space->get_key_word_count();
   LocalSearch search(space, {.max_positions = std::max<std::size_t>(
                                  1, kMaxSuccessorWordCount / effort_divisor / words_per_position)});
-  while (search.complete_next_depth()) {
+  while (words_per_position <= kMaxStartWordCount && search.complete_next_depth()) {
   }
   const auto found_count = static_cast<double>(search.get_position_count());
   if (search.get_state() == LocalSearchState::kComplete) return found_count;
