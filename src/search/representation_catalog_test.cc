@@ -68,7 +68,7 @@ TEST_F(RepresentationCatalogTest, RefusesANewPlanWhilePinnedOnesFillTheBudget) {
 
 TEST_F(RepresentationCatalogTest, RefusesMatricesWhoseBandsExceedTheMemory) {
   RepresentationCatalog& catalog = add_catalog(
-      parse_puzzle(R"({"start": ["ABCDEFGH", "IJKLMNO."], "distinct": true, "metric": "step"})"));
+      parse_puzzle(R"({"start": ["ABCDEFGHI", "JKLMNOP.#"], "distinct": true, "metric": "step"})"));
   const RepresentationCatalog::Pin pin = catalog.pin_representations();
   EXPECT_THAT([&] { build_matrices(catalog); }, throws_limit(RepresentationLimit::kMemory));
 }

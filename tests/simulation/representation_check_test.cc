@@ -1,5 +1,6 @@
 #include "tests/simulation/representation_check.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -77,6 +78,25 @@ TEST(RepresentationCheckTest, MatricesWithYardsEqualTheReference) {
     const RepresentationCheck check =
         check_representation(puzzle, RepresentationKind::kMatrices, seed);
     EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
+// Their matrices are divided by the parity of the permutation, and half of them store columns.
+TEST(RepresentationCheckTest, MatricesOfNumberedTilesEqualTheReference) {
+  std::uint64_t seed = 0;
+  for (const std::string metric : {"step", "slide", "piece"}) {
+    for (const std::string rows : {"start = ['ABCD', 'E.FG']\ngoal = ['G..B', '....']",
+                                   "start = ['#AB', 'CDE', 'FG.']\ngoal = ['#..', '.A.', '...']",
+                                   "start = ['ABC', 'D#E', '.FG']\ngoal = ['BA.', '.#.', '...']"}) {
+      const Puzzle puzzle =
+          parse_toml_puzzle(fmt::format("metric = '{}'\ndistinct = true\n{}", metric, rows)).puzzle;
+      ASSERT_TRUE(ItemBoard(puzzle, 0).has_permutation_parity());
+      for (int repeat = 0; repeat < 3; ++repeat, ++seed) {
+        const RepresentationCheck check =
+            check_representation(puzzle, RepresentationKind::kMatrices, seed);
+        EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+      }
+    }
   }
 }
 

@@ -92,8 +92,8 @@ struct BandTables {
   std::array<std::array<SharedWords, 2>, 2> neighbors{};
   std::uint32_t max_neighbor_count = 0;
   std::array<ProductSet, 2> product_sets{};  // By side.
-  // By matrix index modulo 4, if the band has a goal position: for each row, the offset of
-  // the bitmap of its goal columns.
+  // By matrix index modulo 4, if the band has a goal position: for each line of the stored side,
+  // the offset of the bitmap of its goal positions.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};
   TableOffset shuffles = 0;             // They come last, because a visit can skip most of them.
   std::vector<BandIndex> target_bands;  // Of the products, ascending.

@@ -36,8 +36,9 @@ class CrossingFinder {
     std::array<std::size_t, 2> groups{};
     MatrixIndex parity_bits = 0;
     for (const Side side : kSides) {
-      groups[side] = map_part(side, parts[side], joint, handovers);
-      parity_bits += get_parity_change(plan_.board, parts[side]) * get_parity_bit(side);
+      const MappedPart mapped = map_part(side, parts[side], joint, handovers);
+      groups[side] = mapped.first_group;
+      parity_bits += mapped.parity_change * get_parity_bit(side);
     }
     const bool is_inner_move = lines_[source_side].is_inner_move(move);
     for (const Handover& handover : handovers) {
@@ -64,6 +65,11 @@ class CrossingFinder {
  private:
   using RangeSpans = std::array<std::span<RankRange>, 2>;  // By the source's parity.
 
+  struct MappedPart {
+    std::uint32_t first_group = 0;  // That of the first handover.
+    std::uint32_t parity_change = 0;
+  };
+
   // A group has the maps of one part for one handover, one per target strip.
   [[nodiscard]] std::ranges::iota_view<std::uint32_t, std::uint32_t> list_maps(
       std::size_t group) const {
@@ -83,16 +89,16 @@ class CrossingFinder {
     return plan_.graph.find_node(suffix);
   }
 
-  // Returns the part's group for the first handover. Many moves share a part.
-  std::size_t map_part(Side side, const MovePart& part, NodeIndex joint,
-                       std::span<const Handover> handovers) {
-    const auto [entry, is_new] = first_groups_[side].try_emplace(
-        {part.removed.empty_cells, part.added.empty_cells, part.removed.piece, part.added.piece},
-        first_maps_.size() - 1);
+  // Many moves share a part.
+  MappedPart map_part(Side side, const MovePart& part, NodeIndex joint,
+                      std::span<const Handover> handovers) {
+    const auto [entry, is_new] = mapped_parts_[side].try_emplace(
+        {part.removed.empty_cells, part.added.empty_cells, part.removed.piece, part.added.piece});
     if (!is_new) return entry->second;
-    map_lines(plan_, lines_[side], selected_lines_[side], part, joint, joint_map_);
+    const std::uint32_t parity_change =
+        map_lines(plan_, lines_[side], selected_lines_[side], part, joint, joint_map_);
+    entry->second = {static_cast<std::uint32_t>(first_maps_.size() - 1), parity_change};
     const bool is_long_side = side == get_long_side(plan_, joint);
-    const std::uint32_t parity_change = get_parity_change(plan_.board, part);
     RangeSpans ranges{joint_map_[0], joint_map_[1]};
     for (const Handover& handover : handovers) {
       const std::uint32_t target_change = parity_change ^ handover.taken.parity;
@@ -158,8 +164,8 @@ class CrossingFinder {
   CrossingList& list_;
   boost::unordered_flat_map<NodeIndex, std::vector<Handover>> handovers_by_joint_;
   std::array<
-      boost::unordered_flat_map<std::tuple<CellSet, CellSet, ItemIndex, ItemIndex>, std::size_t>, 2>
-      first_groups_;
+      boost::unordered_flat_map<std::tuple<CellSet, CellSet, ItemIndex, ItemIndex>, MappedPart>, 2>
+      mapped_parts_;
   std::vector<std::uint32_t> first_maps_{0};  // By group, and one more.
   std::array<LineSet::Bitmap, 2> selected_lines_;
   RankMap joint_map_;

@@ -36,7 +36,10 @@ ByParity write_column_mask(const LineSet& columns, const LineSet::Bitmap& select
 
 void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>& lines,
                       TableLimit& limit, BandTables& tables) {
-  const auto& [rows, columns] = lines;
+  const Side side = tables.layout.stored_side;
+  // The names are those of a band that stores its rows.
+  const LineSet& rows = lines[side];
+  const LineSet& columns = lines[get_other_side(side)];
   std::vector<LineSet::Bitmap> masks(1);
   std::vector<std::uint32_t> mask_indices;  // By row.
   LineSet::Bitmap goal_rows;
@@ -60,10 +63,10 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
   if (mask_indices.empty()) return;
 
   for (MatrixIndex matrix = 0; matrix < kMatricesPerBand; ++matrix) {
-    tables.goal_masks[matrix] =
-        allocate_words(tables, columns.get_line_counts()[matrix % 2] == 0
-                                   ? 0
-                                   : rows.get_line_counts()[get_side_parity(matrix, kPrefixSide)]);
+    tables.goal_masks[matrix] = allocate_words(
+        tables, columns.get_line_counts()[get_side_parity(matrix, get_other_side(side))] == 0
+                    ? 0
+                    : rows.get_line_counts()[get_side_parity(matrix, side)]);
   }
   std::vector<ByParity> offsets(masks.size());
   for (std::uint32_t row = 0; row < mask_indices.size(); ++row) {
@@ -71,9 +74,9 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
     if (offsets[index][0] == 0) offsets[index] = write_column_mask(columns, masks[index], tables);
     for (const std::uint32_t parity : {0, 1}) {
       if (columns.get_line_counts()[parity] == 0) continue;
-      tables
-          .words[tables.goal_masks[(rows.get_parity(row) * get_parity_bit(kPrefixSide)) + parity] +
-                 rows.get_rank(row)] = offsets[index][parity];
+      tables.words[tables.goal_masks[(rows.get_parity(row) * get_parity_bit(side)) +
+                                     (parity * get_parity_bit(get_other_side(side)))] +
+                   rows.get_rank(row)] = offsets[index][parity];
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -49,6 +50,23 @@ class ItemBoard {
   [[nodiscard]] ItemCounts get_all_counts() const { return all_counts_; }
   [[nodiscard]] int get_empty_count() const { return empty_count_; }
   [[nodiscard]] bool is_piece(const Item& item) const { return item.class_index < class_count_; }
+
+  // The empty cells have the lowest field.
+  [[nodiscard]] int count_empty_items(ItemCounts counts) const {
+    return static_cast<int>(counts % std::bit_ceil(empty_count_ + ItemCounts{1}));
+  }
+  // Returns true for numbered tiles: distinct squares and one empty cell. A word's parity is then
+  // that of its permutation, which separates the unreachable half of the words from the other.
+  [[nodiscard]] bool has_permutation_parity() const {
+    return empty_count_ == 1 && std::popcount(all_counts_) == count_cells(all_cells_);
+  }
+  // Returns what `item` adds to the parity of a word in which the items of `later_counts` follow
+  // it.
+  [[nodiscard]] std::uint8_t get_parity(ItemIndex item, ItemCounts later_counts) const {
+    return has_permutation_parity()
+               ? std::popcount(later_counts & (items_[item].count_unit - 1)) % 2
+               : items_[item].parity;
+  }
 
   // Returns the item that leaves the lowest of `cells` empty.
   [[nodiscard]] ItemIndex get_empty_item(CellSet cells) const {

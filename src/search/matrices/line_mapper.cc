@@ -42,6 +42,7 @@ struct LineMapper {
 
   // Maps those paths of the cursors' common node that are in the strip.
   void add_ranges(const Cursor& source, const Cursor& target) {
+    parity_change = source.parity ^ target.parity;
     for (std::uint32_t parity = 0; parity <= plan.move_parity; ++parity) {
       const std::uint32_t line_parity = source.parity ^ parity;
       const std::uint32_t rank = source.first_ranks[parity];
@@ -94,6 +95,7 @@ struct LineMapper {
   std::span<const std::uint64_t> selected_lines;
   RankMap& map;
   std::uint32_t next_line = find_selected_line(first_strip_line);
+  std::uint32_t parity_change = 0;
 };
 
 void add_handovers(const MatrixPlan& plan, Side long_side, const Cursor& taken, ItemList& items,
@@ -114,16 +116,9 @@ void add_handovers(const MatrixPlan& plan, Side long_side, const Cursor& taken, 
 
 }  // namespace
 
-std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part) {
-  const auto get_parity = [&](ItemIndex piece) {
-    return piece == kNoItem ? 0 : board.get_item(piece).parity;
-  };
-  return get_parity(part.removed.piece) ^ get_parity(part.added.piece);
-}
-
-void map_lines(const MatrixPlan& plan, const LineSet& lines,
-               std::span<const std::uint64_t> selected_lines, const MovePart& part,
-               WordGraph::NodeIndex joint, RankMap& map) {
+std::uint32_t map_lines(const MatrixPlan& plan, const LineSet& lines,
+                        std::span<const std::uint64_t> selected_lines, const MovePart& part,
+                        WordGraph::NodeIndex joint, RankMap& map) {
   const Side side = lines.get_side();
   const WordGraph::NodeIndex node = lines.get_node();
   ItemList added;
@@ -135,9 +130,10 @@ void map_lines(const MatrixPlan& plan, const LineSet& lines,
   const CellSet piece_cells =
       part.removed.piece == kNoItem ? 0 : plan.board.get_item(part.removed.piece).cells;
   for (std::vector<RankRange>& ranges : map) ranges.clear();
-  LineMapper{plan, side, lines.get_strip(), lines.get_first_line(), selected_lines, map}.map_paths(
-      {node}, plan.graph.get_node(node).count_paths(side), {joint},
-      piece_cells | part.removed.empty_cells, {added.data(), added.size()});
+  LineMapper mapper{plan, side, lines.get_strip(), lines.get_first_line(), selected_lines, map};
+  mapper.map_paths({node}, plan.graph.get_node(node).count_paths(side), {joint},
+                   piece_cells | part.removed.empty_cells, {added.data(), added.size()});
+  return mapper.parity_change;
 }
 
 Side get_long_side(const MatrixPlan& plan, WordGraph::NodeIndex joint) {

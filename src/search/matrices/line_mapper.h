@@ -16,8 +16,6 @@ struct MovePart {
   ItemPattern added;
 };
 
-std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part);
-
 // Maps `size` consecutive ranks of one parity.
 struct RankRange {
   std::uint32_t source = 0;
@@ -44,11 +42,12 @@ inline void append_range(std::vector<RankRange>& ranges, RankRange range) {
 }
 
 // Sets `map` to the rank that `part` gives each of the `selected_lines` of `lines`, among the
-// paths of `joint`. That is the node at which the sides of the changed word meet.
-// Precondition: those are the lines that have part.removed.
-void map_lines(const MatrixPlan& plan, const LineSet& lines,
-               std::span<const std::uint64_t> selected_lines, const MovePart& part,
-               WordGraph::NodeIndex joint, RankMap& map);
+// paths of `joint`. That is the node at which the sides of the changed word meet. Returns 1 if
+// that changes the parity of each line, and 0 if of none.
+// Precondition: those are the lines that have part.removed, and there is one.
+std::uint32_t map_lines(const MatrixPlan& plan, const LineSet& lines,
+                        std::span<const std::uint64_t> selected_lines, const MovePart& part,
+                        WordGraph::NodeIndex joint, RankMap& map);
 
 // A joint can lie on another level than the cut. Its long side then hands its nearest items over.
 struct Handover {

@@ -28,15 +28,17 @@ std::uint64_t count_positions(RecordWords words, WordArray& array) {
 // Calls visitor(index, get_part) for each panel of `rows`. get_part(word offset) returns its goals.
 HWY_INLINE void visit_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
                                   const std::uint32_t* panels, const auto& visitor) {
-  const PanelDivider divider(visit.layout.pitches[kPrefixSide]);
+  const Side side = visit.layout.stored_side;
+  const std::uint32_t first_index = visit.layout.get_panel_index(side, 0);
+  const PanelDivider divider(visit.layout.pitches[side]);
   const std::uint32_t row_count =
-      visit.tables->line_counts[kPrefixSide][get_side_parity(visit.matrix, kPrefixSide)];
+      visit.tables->line_counts[side][get_side_parity(visit.matrix, side)];
   const auto* const row_masks = visit.tables->get_array<TableOffset>(
       visit.tables->goal_masks[visit.matrix % kMatricesPerBand]);
   const auto* const band_masks = visit.tables->get_array<std::uint32_t>(0);
   for (const std::uint32_t header : RecordWords(rows.headers)) {
     const std::size_t index = header / kHeaderUnit;
-    const auto [panel, row] = divider.split_index(index);
+    const auto [panel, row] = divider.split_index(index - first_index);
     check_line(row, row_count);
     const std::uint32_t* const mask =
         band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
@@ -62,8 +64,9 @@ PanelRecord transpose_sparse_parents(std::span<const PanelRecord> parents,
                                      const DenseMatrix& matrix) {
   for (const PanelRecord& record : parents) matrix.add_panels(record);
   matrix.take_flags();
-  transpose_bits<kPrefixSide, true>(matrix);
-  return matrix.encode_panels<true>(matrix.layout.get_end_index(kPrefixSide), matrix.area,
+  const Side side = matrix.layout.stored_side;
+  transpose_bits<true>(matrix, side);
+  return matrix.encode_panels<true>(matrix.layout.get_range(get_other_side(side)),
                                     matrix.scratch.parent_columns);
 }
 
@@ -71,8 +74,9 @@ PanelRecord transpose_sparse_parents(std::span<const PanelRecord> parents,
 // also returns them.
 HWY_NOINLINE PanelRecord move_dense_columns(const PanelRecord& rows, const DenseMatrix& matrix,
                                             const LineMover& mover, bool keeps_columns) {
-  const PanelOutput first = matrix.scratch.parent_columns.reserve_panels(
-      keeps_columns ? matrix.area - matrix.layout.get_end_index(kPrefixSide) : 0);
+  const PanelRange range = matrix.layout.get_range(get_other_side(matrix.layout.stored_side));
+  const PanelOutput first =
+      matrix.scratch.parent_columns.reserve_panels(keeps_columns ? range.end - range.first : 0);
   PanelOutput output = first;
   transpose_record(
       rows, matrix,
@@ -97,13 +101,14 @@ HWY_NOINLINE PanelRecord move_dense_columns(const PanelRecord& rows, const Dense
 // its columns.
 std::size_t apply_inner_moves(MatrixVisit& visit, const DenseMatrix& matrix) {
   std::size_t column_word_count = 0;
-  for (const Side side : {kSuffixSide, kPrefixSide}) {
+  const Side stored_side = visit.layout.stored_side;
+  for (const Side side : {get_other_side(stored_side), stored_side}) {
     std::vector<PanelRecord>& parents = visit.parents[side];
     const std::uint32_t parity = get_side_parity(visit.matrix, side) ^ visit.move_parity;
     if (!visit.tables->has_neighbors(side, parity)) parents.clear();
     if (parents.empty()) continue;
     const auto create_mover = [&] { return LineMover(matrix, *visit.tables, side, parity); };
-    if (side == kSuffixSide) {
+    if (side != stored_side) {
       for (const PanelRecord& record : parents) column_word_count += 2 * record.words.size();
       if (parents.size() == 1 && is_dense_record(parents[0])) {
         parents[0] = move_dense_columns(parents[0], matrix, create_mover(), !visit.owners.empty());
@@ -118,29 +123,29 @@ std::size_t apply_inner_moves(MatrixVisit& visit, const DenseMatrix& matrix) {
 
 CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   const DenseMatrix matrix(visit.layout, scratch);
+  const Side side = visit.layout.stored_side;
+  const PanelRange range = visit.layout.get_range(side);
   std::size_t column_word_count = apply_inner_moves(visit, matrix);
   for (const std::string_view payload : visit.candidates) {
-    const PanelRecord record = unpack_record(payload, scratch.rows, matrix.area);
+    const PanelRecord record = unpack_record(payload, scratch.rows, {0, matrix.area});
     matrix.add_panels(record);
     column_word_count += record.words.size() / 2;
   }
   matrix.take_flags();
-  transpose_side<kSuffixSide, true>(matrix, column_word_count);
+  transpose_side<true>(matrix, get_other_side(side), column_word_count);
   for (const PanelRecord& record : visit.previous) matrix.remove_panels(record);
   for (const std::string_view payload : visit.older) {
-    matrix.remove_panels(
-        unpack_record(payload, scratch.rows, visit.layout.get_end_index(kPrefixSide)));
+    matrix.remove_panels(unpack_record(payload, scratch.rows, range));
   }
 
-  CompletedMatrix completed{.rows = matrix.encode_panels<false>(
-                                0, visit.layout.get_end_index(kPrefixSide), scratch.rows)};
+  CompletedMatrix completed{.rows = matrix.encode_panels<false>(range, scratch.rows)};
   if (completed.rows.headers.empty()) return completed;
   completed.position_count = count_positions(completed.rows.words, scratch.rows.words);
   if (visit.tables->goal_masks[0] != 0)
     completed.goal_count = count_goals(visit, completed.rows, matrix.panels);
   matrix.take_flags();
-  if (get_product_set(visit, kSuffixSide).product_count > 0)
-    transpose_side<kPrefixSide, false>(matrix, completed.rows.words.size());
+  if (get_product_set(visit, get_other_side(side)).product_count > 0)
+    transpose_side<false>(matrix, side, completed.rows.words.size());
   return completed;
 }
 
@@ -160,7 +165,7 @@ PanelRecord merge_panels(MatrixLayout layout, std::span<const PanelRecord> recor
   const DenseMatrix matrix(layout, scratch);
   for (const PanelRecord& record : records) matrix.add_panels(record);
   matrix.take_flags();
-  return matrix.encode_panels<true>(0, matrix.area, scratch.rows);
+  return matrix.encode_panels<true>({0, matrix.area}, scratch.rows);
 }
 
 void clear_panels(const MatrixVisit& visit, MatrixScratch& scratch) {

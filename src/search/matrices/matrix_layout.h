@@ -30,8 +30,14 @@ constexpr std::uint32_t get_side_parity(MatrixIndex matrix, Side side) {
 // One position.
 struct MatrixBit {
   MatrixIndex matrix = 0;
-  std::uint32_t address = 0;  // The index of its row's panel * kPanelBitCount, plus its bit there.
+  std::uint32_t address = 0;  // The index of its stored panel * kPanelBitCount, plus its bit there.
   auto operator<=>(const MatrixBit&) const = default;
+};
+
+// Panel indices from `first` up to `end`.
+struct PanelRange {
+  std::uint32_t first = 0;
+  std::uint32_t end = 1 << 16;
 };
 
 // The shape of the matrices of one band. A matrix is held twice, as rows and then as columns. Each
@@ -54,9 +60,13 @@ struct MatrixLayout {
   [[nodiscard]] std::uint32_t get_end_index(Side side) const {
     return get_panel_index(side, count_panels(side));
   }
+  [[nodiscard]] PanelRange get_range(Side side) const {
+    return {get_panel_index(side, 0), get_end_index(side)};
+  }
 
   // By side: the lines of the larger parity, rounded up to a multiple of 8.
   std::array<std::uint16_t, 2> pitches{};
+  Side stored_side = kPrefixSide;  // The records of a complete depth have its lines.
 };
 
 }  // namespace neroli

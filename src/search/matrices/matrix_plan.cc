@@ -59,6 +59,13 @@ std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const 
   return nodes;
 }
 
+// Inner moves of the side that is not stored need two transpositions. One without an empty cell has
+// no such move.
+Side choose_stored_side(const ItemBoard& board, const WordGraph::Suffix& suffix) {
+  return board.count_empty_items(suffix.counts) == board.get_empty_count() ? kSuffixSide
+                                                                           : kPrefixSide;
+}
+
 void require_band_count(double band_count, const MatrixPlanLimits& limits) {
   if (band_count > kMaxBandCount) {
     throw RepresentationError(
@@ -80,7 +87,7 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
       board(puzzle, parameters % kOrientationCount),
       rules(puzzle, board, limits.move_count),
       graph(board, limits.node_count, limits.report_progress),
-      move_parity(puzzle.metric == Metric::kStep ? 1 : 0),
+      move_parity(puzzle.metric == Metric::kStep || board.has_permutation_parity() ? 1 : 0),
       cut_level(choose_cut_level(board, graph)),
       blocks_by_node(get_cut().node_count) {
   const std::uint32_t max_area = kMaxMatrixArea >> (parameters / kOrientationCount);
@@ -89,7 +96,8 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
   for (const WordGraph::NodeIndex node : order_cut_nodes(board, graph, get_cut())) {
     MatrixBlock block{.node = node,
                       .first_band = band_count,
-                      .first_boundary = static_cast<std::uint32_t>(boundaries.size())};
+                      .first_boundary = static_cast<std::uint32_t>(boundaries.size()),
+                      .stored_side = choose_stored_side(board, graph.get_suffix(node))};
     block.strip_counts = divide_block(graph, node, max_area, boundaries);
     const auto [row_strip_count, column_strip_count] = block.strip_counts;
     require_band_count(band_count + (static_cast<double>(row_strip_count) * column_strip_count),
@@ -119,7 +127,8 @@ MatrixBand MatrixPlan::find_band(std::uint64_t index) const {
   return {static_cast<BandIndex>(index),
           block.node,
           {get_strip(block, kPrefixSide, offset / block.strip_counts[kSuffixSide]),
-           get_strip(block, kSuffixSide, offset % block.strip_counts[kSuffixSide])}};
+           get_strip(block, kSuffixSide, offset % block.strip_counts[kSuffixSide])},
+          block.stored_side};
 }
 
 LineStrip MatrixPlan::get_strip(const MatrixBlock& block, Side side, std::uint32_t index) const {
@@ -159,21 +168,26 @@ MatrixBit MatrixPlan::encode_position(const Position& position) const {
     band.strips[side] = get_strip(block, side, strip_indices[side]);
     ranks[side] = line.first_ranks[0] - band.strips[side].first_ranks[line.parity];
   }
+  const std::uint32_t bit = ranks[get_other_side(block.stored_side)];
   const std::uint32_t panel_index =
-      band.get_layout().get_panel_index(kPrefixSide, ranks[kSuffixSide] / kPanelBitCount) +
-      ranks[kPrefixSide];
+      band.get_layout().get_panel_index(block.stored_side, bit / kPanelBitCount) +
+      ranks[block.stored_side];
   return {(block.get_band_index(strip_indices[kPrefixSide], strip_indices[kSuffixSide]) *
            kMatricesPerBand) +
               (row.parity * get_parity_bit(kPrefixSide)) + column.parity,
-          (panel_index * kPanelBitCount) + (ranks[kSuffixSide] % kPanelBitCount)};
+          (panel_index * kPanelBitCount) + (bit % kPanelBitCount)};
 }
 
 Position MatrixPlan::decode_position(MatrixBit bit) const {
   const MatrixBand band = find_band(bit.matrix / kMatricesPerBand);
-  const std::uint32_t pitch = band.get_layout().pitches[kPrefixSide];
-  const std::uint32_t panel_index = bit.address / kPanelBitCount;
-  const std::array ranks{panel_index % pitch,
-                         (panel_index / pitch * kPanelBitCount) + (bit.address % kPanelBitCount)};
+  const MatrixLayout layout = band.get_layout();
+  const std::uint32_t pitch = layout.pitches[band.stored_side];
+  // An index of the other side gives a rank beyond the band.
+  const std::uint16_t panel_index =
+      (bit.address / kPanelBitCount) - layout.get_panel_index(band.stored_side, 0);
+  std::array ranks{panel_index % pitch,
+                   (panel_index / pitch * kPanelBitCount) + (bit.address % kPanelBitCount)};
+  if (band.stored_side == kSuffixSide) std::ranges::reverse(ranks);
   Word word;
   word.reserve(graph.get_levels().size());
   for (const Side side : kSides) {

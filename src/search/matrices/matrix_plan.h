@@ -24,18 +24,21 @@ struct MatrixBlock {
   BandIndex first_band = 0;
   std::array<std::uint32_t, 2> strip_counts{};  // By side.
   std::uint32_t first_boundary = 0;             // In MatrixPlan::boundaries.
+  Side stored_side = kPrefixSide;
 };
 
 // The unit of tables, tasks and ownership.
 struct MatrixBand {
   [[nodiscard]] MatrixLayout get_layout() const {
     return {{MatrixLayout::compute_pitch(strips[kPrefixSide].get_line_counts()),
-             MatrixLayout::compute_pitch(strips[kSuffixSide].get_line_counts())}};
+             MatrixLayout::compute_pitch(strips[kSuffixSide].get_line_counts())},
+            stored_side};
   }
 
   BandIndex index = 0;
   WordGraph::NodeIndex node = 0;
   std::array<LineStrip, 2> strips;  // By side.
+  Side stored_side = kPrefixSide;
 };
 
 // Identifies one plan of a puzzle: its Orientation, plus kOrientationCount times the number of

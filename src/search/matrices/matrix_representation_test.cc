@@ -119,6 +119,19 @@ TEST(MatrixRepresentationTest, PlanCountsAndNumbersTheLegalPositions) {
   EXPECT_THROW(MatrixPlan(puzzle, 0, {.node_count = 3, .move_count = 100}), RepresentationError);
 }
 
+TEST(MatrixRepresentationTest, TilesOfBothPermutationParitiesHaveSeparateMatrices) {
+  const Puzzle puzzle = create_tray("piece", "['ABC', 'DE.']");
+  const MatrixPlan plan(puzzle, 0, {.node_count = 100, .move_count = 100});
+  const auto space = create_position_space(puzzle);
+  const Position start = space->decode_key(space->get_start_key());
+  for (std::size_t piece = 1; piece < start.size(); ++piece) {
+    Position unreachable = start;
+    std::swap(unreachable[piece - 1], unreachable[piece]);
+    EXPECT_NE(plan.encode_position(unreachable).matrix, plan.encode_position(start).matrix)
+        << "piece=" << piece;
+  }
+}
+
 TEST(MatrixRepresentationTest, OnlyAGrowingSearchWithEnoughMemoryChangesToMatrices) {
   constexpr std::uint64_t kAmpleBytes = 1 << 30;
   const auto plan = choose_matrix_plan(create_tray("step", "['AABCH', 'DEF.I', 'G...J', 'G.K##']"),

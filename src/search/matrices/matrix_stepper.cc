@@ -194,10 +194,10 @@ class MatrixStepper final : public DepthStepper {
     previous_buffers_.resize(
         std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
     auto buffer = previous_buffers_.begin();
-    const std::uint32_t end_index = band.tables->layout.get_end_index(kPrefixSide);
+    const PanelRange range = band.tables->layout.get_range(band.tables->layout.stored_side);
     for (const auto& [prefix, payload] : band.records[kPreviousRole]) {
       const MatrixIndex index = read_index_in_band(payload);
-      const PanelRecord record = unpack_record(payload, *buffer++, end_index);
+      const PanelRecord record = unpack_record(payload, *buffer++, range);
       visits_[index].previous.push_back(record);
       for (const Side side : kSides)
         visits_[index ^ (plan_.move_parity * get_parity_bit(side))].parents[side].push_back(record);

@@ -31,8 +31,11 @@ class ProductWriter {
     for (std::uint32_t map = 0; map < list_.maps.size(); ++map)
       costs_.push_back(estimate_cost(map));
     std::array<std::vector<const Crossing*>, 2> crossings;
-    for (const Crossing& crossing : list_.crossings)
-      crossings[choose_picked_side(crossing)].push_back(&crossing);
+    const bool picks_both_sides = is_transposition_repaid();
+    for (const Crossing& crossing : list_.crossings) {
+      crossings[picks_both_sides ? choose_picked_side(crossing) : tables_.layout.stored_side]
+          .push_back(&crossing);
+    }
     for (const Side side : kSides)
       std::ranges::sort(crossings[side], {}, [side](const Crossing* crossing) {
         return get_product_key(*crossing, side);
@@ -82,13 +85,30 @@ class ProductWriter {
     return cost;
   }
 
+  [[nodiscard]] std::uint64_t count_instructions(const Crossing& crossing, Side picked_side) const {
+    return costs_[crossing.maps[picked_side]].line_count *
+           costs_[crossing.maps[get_other_side(picked_side)]].instruction_count;
+  }
+
   [[nodiscard]] Side choose_picked_side(const Crossing& crossing) const {
-    const MapCost rows = costs_[crossing.maps[kPrefixSide]];
-    const MapCost columns = costs_[crossing.maps[kSuffixSide]];
-    return rows.line_count * columns.instruction_count <=
-                   columns.line_count * rows.instruction_count
+    return count_instructions(crossing, kPrefixSide) <= count_instructions(crossing, kSuffixSide)
                ? kPrefixSide
                : kSuffixSide;
+  }
+
+  // A product that does not pick the stored side needs the transposition of the whole matrix.
+  [[nodiscard]] bool is_transposition_repaid() const {
+    constexpr std::uint64_t kPartInstructionCount = 15;
+    const Side side = tables_.layout.stored_side;
+    std::uint64_t saved_count = 0;
+    for (const Crossing& crossing : list_.crossings) {
+      saved_count += count_instructions(crossing, side) -
+                     count_instructions(crossing, choose_picked_side(crossing));
+    }
+    const PanelRange range = tables_.layout.get_range(side);
+    return saved_count * shape_.lane_count > kPartInstructionCount * kPanelWordCount *
+                                                 parity_count_ * parity_count_ *
+                                                 (range.end - range.first);
   }
 
   // Crossings that differ only in their picked lines share a product.

@@ -122,26 +122,29 @@ std::uint8_t* pack_arrays(const PanelRecord& record, std::uint8_t* output) {
                          HWY_ATTR { return load_part(words + index); });
 }
 
-PanelRecord unpack_arrays(std::size_t panel_count, std::string_view arrays, std::uint32_t end_index,
+PanelRecord unpack_arrays(std::size_t panel_count, std::string_view arrays, PanelRange range,
                           RecordBuffer& buffer) {
   ArrayReader reader(arrays);
   reader.require_bitmap(panel_count);
   std::uint32_t* const headers = buffer.headers.reserve_words(panel_count);
   const Part lane_mask = broadcast_word(kHeaderUnit - 1);
+  const Part first_index = broadcast_word(range.first * kHeaderUnit);
   Part last_index = broadcast_word(0);
-  Part max_index = last_index;
+  Part max_offset = last_index;
   Part word_counts = last_index;
   reader.read_values(panel_count, [&](std::size_t index, Part part) HWY_ATTR {
     const Part lanes = hn::And(part, lane_mask);
     const Part indices = add_prefix_sums(hn::Xor(part, lanes), last_index);
     store_part(hn::Or(indices, lanes), headers + index);
-    max_index = hn::Max(max_index, indices);
+    max_offset = hn::Max(max_offset, hn::Sub(indices, first_index));
     word_counts = hn::Add(word_counts, hn::PopulationCount(lanes));
   });
-  const std::uint32_t panel_index = hn::GetLane(hn::MaxOfLanes(PartTag(), max_index)) / kHeaderUnit;
+  const std::uint32_t offset = hn::GetLane(hn::MaxOfLanes(PartTag(), max_offset)) / kHeaderUnit;
   const std::size_t word_count = hn::GetLane(hn::SumOfLanes(PartTag(), word_counts));
-  if (panel_index >= end_index)
-    throw CorruptDataError(fmt::format("panel_index={} is outside its matrix", panel_index));
+  if (offset >= range.end - range.first) {
+    throw CorruptDataError(
+        fmt::format("panel_index={} is outside its matrix", (range.first + offset) % kHeaderUnit));
+  }
   if (word_count < panel_count) throw CorruptDataError("a matrix record has an empty panel");
   reader.require_bitmap(word_count);
   std::uint32_t* const words = buffer.words.reserve_words(word_count);
@@ -193,10 +196,10 @@ std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, Word
   return {reinterpret_cast<const char*>(tag), reinterpret_cast<const char*>(end)};
 }
 
-PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, std::uint32_t end_index) {
+PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, PanelRange range) {
   const std::size_t panel_count = read_record_tag(payload) / kMatricesPerBand;
-  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, payload.substr(sizeof(RecordTag)),
-                                             end_index, buffer);
+  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, payload.substr(sizeof(RecordTag)), range,
+                                             buffer);
 }
 
 }  // namespace neroli

@@ -17,8 +17,7 @@ std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, Word
 MatrixIndex read_index_in_band(std::string_view payload);
 
 // Returns a record in `buffer` that has one word for each bit of its headers. Is memory-safe for
-// any payload. Throws CorruptDataError, also if a panel's index is `end_index` or greater.
-PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer,
-                          std::uint32_t end_index = kHeaderUnit);
+// any payload. Throws CorruptDataError, also if a panel's index is outside `range`.
+PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, PanelRange range = {});
 
 }  // namespace neroli

@@ -33,11 +33,10 @@ std::string pack_addresses(MatrixIndex matrix, const std::vector<std::uint32_t>&
   return std::string(pack_record(matrix, collect_addresses(addresses, buffer), payload_buffer));
 }
 
-std::vector<std::uint32_t> unpack_addresses(std::string_view payload,
-                                            std::uint32_t end_index = kHeaderUnit) {
+std::vector<std::uint32_t> unpack_addresses(std::string_view payload, PanelRange range = {}) {
   RecordBuffer buffer;
   std::vector<std::uint32_t> addresses;
-  unpack_record(payload, buffer, end_index)
+  unpack_record(payload, buffer, range)
       .visit_words([&](std::uint32_t first_address, std::uint32_t word) {
         for (; word != 0; word &= word - 1)
           addresses.push_back(first_address + std::countr_zero(word));
@@ -97,10 +96,11 @@ TEST(RecordCodecTest, RejectsEveryTruncationAndExtension) {
 }
 
 TEST(RecordCodecTest, RejectsAPanelOutsideItsMatrix) {
-  const std::string payload = pack_addresses(0, {9 * kPanelBitCount, 0});
+  const std::string payload = pack_addresses(0, {9 * kPanelBitCount, 2 * kPanelBitCount});
   visit_vector_targets([&] {
-    EXPECT_EQ(unpack_addresses(payload, 10).size(), 2);
-    EXPECT_THROW(unpack_addresses(payload, 9), CorruptDataError);
+    EXPECT_EQ(unpack_addresses(payload, {2, 10}).size(), 2);
+    EXPECT_THROW(unpack_addresses(payload, {2, 9}), CorruptDataError);
+    EXPECT_THROW(unpack_addresses(payload, {3, 10}), CorruptDataError);
   });
 }
 

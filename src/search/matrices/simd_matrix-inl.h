@@ -99,14 +99,13 @@ struct DenseMatrix {
     return list_panels(bits, layout.get_panel_index(side, 0), layout.get_end_index(side), array);
   }
 
-  // Returns the panels from `first_index` to `end_index` that have a bit. It clears them with
+  // Returns the panels of `range` that have a bit. It clears them with
   // kClearsPanels, and otherwise flags the nonzero ones.
   template <bool kClearsPanels>
-  HWY_NOINLINE PanelRecord encode_panels(std::uint32_t first_index, std::uint32_t end_index,
-                                         RecordBuffer& buffer) const {
+  HWY_NOINLINE PanelRecord encode_panels(PanelRange range, RecordBuffer& buffer) const {
     const DenseMatrix matrix = *this;
     const std::span<std::uint32_t> headers =
-        list_panels(bits, first_index, end_index, buffer.headers);
+        list_panels(bits, range.first, range.end, buffer.headers);
     const PanelOutput first{headers.data(),
                             buffer.words.reserve_words(headers.size() * kPanelWordCount)};
     PanelOutput output = first;

@@ -67,44 +67,49 @@ HWY_NOINLINE inline void take_strip(PanelRecord& record, std::uint32_t first_ind
   square.add_strip<false>(strip, panels, groups, prefetches);
 }
 
-// Transposes the ascending `rows`, and leaves `matrix` as it is. For each square, it calls
-// consume(lines, index of its first column's panel, line reader). Throws CorruptDataError.
-HWY_INLINE void transpose_record(PanelRecord rows, const DenseMatrix& matrix, const auto& consume) {
-  const auto [pitch, column_count] = matrix.layout.pitches;
-  const PanelDivider divider(pitch);
-  for (std::uint32_t end_index = 0; !rows.headers.empty();) {
-    const std::uint32_t index = rows.headers[0] / kHeaderUnit;
-    if (index < end_index) throw CorruptDataError("the rows of a depth are not ascending");
-    const auto [panel, row] = divider.split_index(index);
-    const std::uint32_t first_index = index - (row % kPanelBitCount);
-    end_index = std::min(first_index + kPanelBitCount, (panel + 1) * pitch);
-    const std::uint32_t first_column = panel * kPanelBitCount;
-    SquareTransposer square(matrix.scratch.strips, column_count - first_column);
-    for (std::uint32_t first = first_index; first < end_index && !rows.headers.empty();
+// Transposes a complete depth, and leaves `matrix` as it is. For each square, it calls
+// consume(lines, index of its first line's panel, line reader). Throws CorruptDataError.
+HWY_INLINE void transpose_record(PanelRecord record, const DenseMatrix& matrix,
+                                 const auto& consume) {
+  const MatrixLayout layout = matrix.layout;
+  const Side target_side = get_other_side(layout.stored_side);
+  const std::uint32_t side_index = layout.get_panel_index(layout.stored_side, 0);
+  const PanelDivider divider(layout.pitches[layout.stored_side]);
+  for (std::uint32_t end_index = 0; !record.headers.empty();) {
+    const std::uint32_t index = record.headers[0] / kHeaderUnit;
+    if (index < end_index) throw CorruptDataError("the panels of a depth are not ascending");
+    const auto [panel, line] = divider.split_index(index - side_index);
+    const std::uint32_t first_index = index - (line % kPanelBitCount);
+    end_index = std::min(first_index + kPanelBitCount,
+                         layout.get_panel_index(layout.stored_side, panel + 1));
+    const std::uint32_t first_target = panel * kPanelBitCount;
+    const std::uint32_t target_count = layout.pitches[target_side] - first_target;
+    SquareTransposer square(matrix.scratch.strips, target_count);
+    for (std::uint32_t first = first_index; first < end_index && !record.headers.empty();
          first += kStripLineCount) {
-      take_strip(rows, first, std::min(first + kStripLineCount, end_index),
+      take_strip(record, first, std::min(first + kStripLineCount, end_index),
                  (first - first_index) / kStripLineCount, square, matrix.scratch.prefetches);
     }
-    consume(list_square_lines(square, column_count - first_column, matrix.scratch),
-            matrix.layout.get_panel_index(kSuffixSide, row / kPanelBitCount) + first_column,
+    consume(list_square_lines(square, target_count, matrix.scratch),
+            layout.get_panel_index(target_side, line / kPanelBitCount) + first_target,
             square.create_line_reader());
   }
 }
 
-// Transposes one panel of the lines of kSide that are in panel `other_panel` of the other side.
-template <Side kSide, bool kClearsSource>
-HWY_NOINLINE void transpose_square(const DenseMatrix& matrix, std::uint32_t panel,
+// Transposes one panel of the lines of `side` that are in panel `other_panel` of the other side.
+template <bool kClearsSource>
+HWY_NOINLINE void transpose_square(const DenseMatrix& matrix, Side side, std::uint32_t panel,
                                    std::uint32_t other_panel) {
-  constexpr Side kOtherSide = get_other_side(kSide);
+  const Side other_side = get_other_side(side);
   const MatrixLayout layout = matrix.layout;
   const std::uint32_t first_line = other_panel * kPanelBitCount;
-  const std::size_t first_index = layout.get_panel_index(kSide, panel) + first_line;
+  const std::size_t first_index = layout.get_panel_index(side, panel) + first_line;
   const std::uint32_t group_count =
-      std::min(layout.pitches[kSide] - first_line, kPanelBitCount) / kGroupLineCount;
+      std::min(layout.pitches[side] - first_line, kPanelBitCount) / kGroupLineCount;
   const std::uint64_t groups = find_nonzero_bytes(matrix.bits + (first_index / 8)) &
                                (~std::uint64_t{0} >> (64 - group_count));
   if (groups == 0) return;
-  const std::uint32_t target_count = layout.pitches[kOtherSide] - (panel * kPanelBitCount);
+  const std::uint32_t target_count = layout.pitches[other_side] - (panel * kPanelBitCount);
   SquareTransposer square(matrix.scratch.strips, target_count);
   for (std::size_t strip = 0; strip < kStripCount; ++strip) {
     if (const std::uint16_t strip_groups = groups >> (strip * kStripGroupCount)) {
@@ -114,7 +119,7 @@ HWY_NOINLINE void transpose_square(const DenseMatrix& matrix, std::uint32_t pane
     }
   }
   const std::size_t target_index =
-      layout.get_panel_index(kOtherSide, other_panel) + (panel * kPanelBitCount);
+      layout.get_panel_index(other_side, other_panel) + (panel * kPanelBitCount);
   std::uint32_t* const targets = matrix.get_panel(target_index);
   const auto read_line = square.create_line_reader();
   for (const std::uint32_t& header : list_square_lines(square, target_count, matrix.scratch)) {
@@ -131,19 +136,19 @@ HWY_NOINLINE void transpose_square(const DenseMatrix& matrix, std::uint32_t pane
 }
 
 // The same as transpose_side, for few positions.
-template <Side kSide, bool kClearsSource>
-HWY_NOINLINE void transpose_bits(const DenseMatrix& matrix) {
-  constexpr Side kOtherSide = get_other_side(kSide);
+template <bool kClearsSource>
+HWY_NOINLINE void transpose_bits(const DenseMatrix& matrix, Side side) {
+  const Side other_side = get_other_side(side);
   MatrixScratch& scratch = matrix.scratch;
-  const RecordWords headers = matrix.list_side(kSide, scratch.lists[0]);
+  const RecordWords headers = matrix.list_side(side, scratch.lists[0]);
   // The nonzero words, and for each the address on the other side of its bit 0.
   std::uint32_t* const words = scratch.lists[1].reserve_words(headers.size() * kPanelWordCount);
   std::uint32_t* const addresses = scratch.lists[2].reserve_words(headers.size() * kPanelWordCount);
   std::uint32_t* const panels = matrix.panels;
-  const PanelDivider divider(matrix.layout.pitches[kSide]);
-  const std::uint32_t first_index = matrix.layout.get_panel_index(kSide, 0);
-  const std::uint32_t first_target = matrix.layout.get_panel_index(kOtherSide, 0);
-  const std::uint32_t target_pitch = matrix.layout.pitches[kOtherSide];
+  const PanelDivider divider(matrix.layout.pitches[side]);
+  const std::uint32_t first_index = matrix.layout.get_panel_index(side, 0);
+  const std::uint32_t first_target = matrix.layout.get_panel_index(other_side, 0);
+  const std::uint32_t target_pitch = matrix.layout.pitches[other_side];
   const Part word_addresses = hn::ShiftLeft<14>(hn::Iota(PartTag(), 0));
   static_assert(32 * kPanelBitCount == 1 << 14);
   std::size_t count = 0;
@@ -179,24 +184,24 @@ HWY_NOINLINE void transpose_bits(const DenseMatrix& matrix) {
   }
 }
 
-// ORs kSide, which has about `word_count` nonzero words, into the other side, and updates its bits.
-// With kClearsSource, it leaves zeros in kSide; otherwise the other side must be zero.
-template <Side kSide, bool kClearsSource>
-void transpose_side(const DenseMatrix& matrix, std::size_t word_count) {
+// ORs `side`, which has about `word_count` nonzero words, into the other side, and updates its
+// bits. With kClearsSource, it leaves zeros in `side`; otherwise the other side must be zero.
+template <bool kClearsSource>
+void transpose_side(const DenseMatrix& matrix, Side side, std::size_t word_count) {
   const MatrixLayout layout = matrix.layout;
   std::uint32_t strip_count = 0;
-  for (std::uint32_t index = layout.get_panel_index(kSide, 0); index < layout.get_end_index(kSide);
+  for (std::uint32_t index = layout.get_panel_index(side, 0); index < layout.get_end_index(side);
        index += kStripLineCount) {
     const auto bits = load_unaligned<std::array<std::uint64_t, 2>>(matrix.bits + (index / 8));
     strip_count += static_cast<std::uint32_t>((bits[0] | bits[1]) != 0);
   }
   if (!is_dense(word_count, strip_count)) {
-    transpose_bits<kSide, kClearsSource>(matrix);
+    transpose_bits<kClearsSource>(matrix, side);
     return;
   }
-  for (std::uint32_t panel = 0; panel < layout.count_panels(kSide); ++panel) {
-    for (std::uint32_t other = 0; other < layout.count_panels(get_other_side(kSide)); ++other)
-      transpose_square<kSide, kClearsSource>(matrix, panel, other);
+  for (std::uint32_t panel = 0; panel < layout.count_panels(side); ++panel) {
+    for (std::uint32_t other = 0; other < layout.count_panels(get_other_side(side)); ++other)
+      transpose_square<kClearsSource>(matrix, side, panel, other);
   }
 }
 

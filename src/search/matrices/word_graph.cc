@@ -95,7 +95,9 @@ void WordGraph::add_edges(const ItemBoard& board, const std::vector<Link>& links
   for (const Link& link : links) {
     Node& node = nodes_[link.nodes[get_other_side(side)]];
     edges_[side][node.first_edges[side] + node.edge_counts[side]++] = {
-        .node = link.nodes[side], .item = link.item, .parity = board.get_item(link.item).parity};
+        .node = link.nodes[side],
+        .item = link.item,
+        .parity = board.get_parity(link.item, get_suffix(link.nodes[kSuffixSide]).counts)};
   }
 }
 

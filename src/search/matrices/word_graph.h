@@ -22,7 +22,7 @@ enum Side : std::uint8_t { kPrefixSide, kSuffixSide };
 inline constexpr std::array kSides{kPrefixSide, kSuffixSide};
 constexpr Side get_other_side(Side side) { return side == kPrefixSide ? kSuffixSide : kPrefixSide; }
 
-// A value for the even paths and one for the odd paths. A path has the parity of its items' sum.
+// A value for the even paths and one for the odd paths. A path has the parity of its edges' sum.
 using ByParity = std::array<std::uint32_t, 2>;
 
 // An upper estimate of the memory of a graph, also during its construction.
