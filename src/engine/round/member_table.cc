@@ -389,7 +389,8 @@ std::optional<StepTask> MemberTable::take_sealed_task(const std::vector<bool>& s
 RoundPlan MemberTable::plan_lookahead() {
   if (get_table_load() > 0) {
     RoundPlan plan = plan_preparation();
-    if (has_watermarks()) plan_sealed_lookahead(plan);
+    // A member that has just joined does not know the input map, and therefore no sources.
+    if (has_watermarks() && slot_ < partition_plan_.input_width) plan_sealed_lookahead(plan);
     return plan;
   }
   const NodeResources& node = context_->node;
