@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "search/bounds/column_evaluator.h"
+
 namespace neroli {
 namespace {
 
@@ -52,77 +54,64 @@ std::vector<MoveBound> compute_empty_board_distances(const RuleTable& rules,
   return distances;
 }
 
-class GoalPieceEvaluator final : public BoundEvaluator {
- public:
-  GoalPieceEvaluator(const PositionSpace& space, const std::vector<ClassDistances>& classes,
-                     bool is_additive)
-      : space_(space), classes_(classes), is_additive_(is_additive) {}
-
-  void evaluate_keys(std::span<const KeyWord> keys, std::span<MoveBound> bounds) override {
-    const std::size_t word_count = space_.get_key_word_count();
-    for (std::size_t index = 0; index < bounds.size(); ++index)
-      bounds[index] =
-          sum_distances(space_.decode_key(keys.subspan(index * word_count, word_count)));
-  }
-
- private:
-  [[nodiscard]] MoveBound sum_distances(std::span<const CellIndex> position) const {
-    int sum = 0;
-    for (const ClassDistances& distances : classes_) {
-      MoveBound least = kInfiniteBound;
-      for (const CellIndex anchor :
-           position.subspan(distances.first_piece_index, distances.piece_count))
-        least = std::min(least, distances.by_anchor[anchor]);
-      if (least == kInfiniteBound) return kInfiniteBound;
-      sum = is_additive_ ? sum + least : std::max<int>(sum, least);
-    }
-    return static_cast<MoveBound>(std::min(sum, kInfiniteBound - 1));
-  }
-
-  const PositionSpace& space_;
-  const std::vector<ClassDistances>& classes_;
-  bool is_additive_;
-};
-
-class GoalPieceBound final : public LowerBound {
- public:
-  GoalPieceBound(const Puzzle& puzzle, const RuleTable& rules, const PositionSpace& space)
-      : space_(space),
-        cell_count_(rules.get_cell_count()),
-        is_additive_(!rules.uses_rule(kGroupRules)) {
-    std::size_t piece_index = 0;
+struct GoalPieceTables {
+  GoalPieceTables(const Puzzle& puzzle, RuleTable source_rules) : rules(std::move(source_rules)) {
     for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
       const std::size_t piece_count = puzzle.classes[class_index].pieces.size();
       const std::vector<CellIndex> anchors = list_class_goal_anchors(puzzle, class_index);
       if (!anchors.empty()) {
-        classes_.push_back(
-            {piece_index, piece_count, compute_empty_board_distances(rules, class_index, anchors)});
+        classes.push_back({request.is_piece_needed.size(), piece_count,
+                           compute_empty_board_distances(rules, class_index, anchors)});
       }
-      piece_index += piece_count;
+      request.is_piece_needed.insert(request.is_piece_needed.end(), piece_count, !anchors.empty());
+    }
+    byte_count = classes.size() * rules.get_cell_count() * sizeof(MoveBound);
+  }
+
+  RuleTable rules;
+  DecoderRequest request;
+  std::vector<ClassDistances> classes;
+  std::uint64_t byte_count = 0;
+};
+
+class GoalPieceEvaluator final : public ColumnEvaluator {
+ public:
+  GoalPieceEvaluator(const PositionSpace& space, const GoalPieceTables& tables)
+      : ColumnEvaluator(space, tables.rules, tables.request),
+        classes_(tables.classes),
+        is_additive_(!tables.rules.uses_rule(kGroupRules)) {}
+
+ private:
+  void evaluate_columns(const BatchDecoder& decoder, std::span<MoveBound> bounds) override {
+    std::ranges::fill(bounds, 0);
+    for (const ClassDistances& distances : classes_) {
+      BatchColumn<MoveBound> least;
+      least.fill(kInfiniteBound);
+      for (const BatchColumn<CellIndex>& anchors :
+           decoder.get_anchors().subspan(distances.first_piece_index, distances.piece_count)) {
+        for (std::size_t row = 0; row < bounds.size(); ++row)
+          least[row] = std::min(least[row], distances.by_anchor[anchors[row]]);
+      }
+      for (std::size_t row = 0; row < bounds.size(); ++row)
+        bounds[row] = combine_bounds(bounds[row], least[row]);
     }
   }
 
-  [[nodiscard]] bool is_consistent() const override { return true; }
-
-  [[nodiscard]] std::uint64_t get_byte_count() const override {
-    return classes_.size() * cell_count_ * sizeof(MoveBound);
+  [[nodiscard]] MoveBound combine_bounds(MoveBound left, MoveBound right) const {
+    const MoveBound greater = std::max(left, right);
+    if (!is_additive_ || greater == kInfiniteBound) return greater;
+    return static_cast<MoveBound>(std::min(left + right, kInfiniteBound - 1));
   }
 
-  [[nodiscard]] std::unique_ptr<BoundEvaluator> create_evaluator() const override {
-    return std::make_unique<GoalPieceEvaluator>(space_, classes_, is_additive_);
-  }
-
- private:
-  const PositionSpace& space_;
-  std::size_t cell_count_;
+  const std::vector<ClassDistances>& classes_;
   bool is_additive_;  // The move of a group can bring several pieces nearer to their goals.
-  std::vector<ClassDistances> classes_;
 };
 
 class GoalPieceFamily final : public BoundFamily {
  public:
   GoalPieceFamily(const Puzzle& puzzle, const RuleTable& rules, const PositionSpace& space)
-      : bound_(std::make_shared<GoalPieceBound>(puzzle, rules, space)) {}
+      : bound_(std::make_shared<TableBound<GoalPieceTables, GoalPieceEvaluator>>(
+            space, GoalPieceTables(puzzle, rules))) {}
 
   [[nodiscard]] std::uint32_t get_level_count() const override { return 1; }
 
