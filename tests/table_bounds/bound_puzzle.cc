@@ -95,6 +95,34 @@ Goal draw_goal(const Puzzle& puzzle, std::mt19937_64& random) {
 
 }  // namespace
 
+Puzzle generate_packed_tray(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const std::array<std::vector<CellOffset>, 5> shapes{{{{0, 0}},
+                                                       {{0, 0}, {0, 1}},
+                                                       {{0, 0}, {1, 0}},
+                                                       {{0, 0}, {0, 1}, {1, 0}},
+                                                       {{0, 0}, {0, 1}, {1, 0}, {1, 1}}}};
+  Puzzle puzzle;
+  puzzle.metric = random() % 2 == 0 ? Metric::kPiece : static_cast<Metric>(random() % 2);
+  puzzle.row_count = 4;
+  puzzle.column_count = 3 + static_cast<int>(random() % 2);
+  const std::size_t cell_count = puzzle.row_count * puzzle.column_count;
+  puzzle.terrain.assign(cell_count, Terrain::kFloor);
+  std::vector<bool> is_free(cell_count, true);
+  add_piece(puzzle, shapes[1 + (random() % 4)], 0, true, is_free, random);
+  const auto goal_anchor = static_cast<CellIndex>((2 * puzzle.column_count) + (random() % 2));
+  puzzle.goals = {Goal{.placements = {{0, {goal_anchor}}}, .empty_cells = {}}};
+  const int empty_count = 2 + static_cast<int>(random() % 3);
+  while (std::ranges::count(is_free, true) > empty_count) {
+    const std::vector<CellOffset>& shape = shapes[random() % shapes.size()];
+    const auto anchor = static_cast<CellIndex>(random() % cell_count);
+    if (std::ranges::count(is_free, true) >= std::ssize(shape) + empty_count &&
+        (shape.size() > 1 || random() % 4 == 0))
+      add_piece(puzzle, shape, anchor, shape == puzzle.classes[0].shape, is_free, random);
+  }
+  return puzzle;
+}
+
 Puzzle generate_bound_puzzle(std::uint64_t seed) {
   std::mt19937_64 random(seed);
   const std::uint64_t source = seed % 6;

@@ -11,4 +11,7 @@ namespace neroli {
 // are 1 to 6 scrambled positions, of which all or some pieces and empty cells are named.
 Puzzle generate_bound_puzzle(std::uint64_t seed);
 
+// Returns a small tray with few single cells, whose goal takes one larger piece across it.
+Puzzle generate_packed_tray(std::uint64_t seed);
+
 }  // namespace neroli

@@ -1,6 +1,7 @@
 #include "position_graph.h"
 
 #include <map>
+#include <utility>
 
 #include "puzzle/scalar_generator.h"
 #include "reference/move_generator.h"
@@ -9,10 +10,17 @@ namespace neroli {
 
 std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
                                                std::size_t max_position_count) {
+  return explore_positions(puzzle, rules, max_position_count, {get_start_position(puzzle)});
+}
+
+std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
+                                               std::size_t max_position_count,
+                                               std::vector<Position> starts) {
   reference::MoveGenerator reference_generator(puzzle);
   ScalarGenerator scalar_generator(rules);
-  PositionGraph graph{{get_start_position(puzzle)}, {}, {}};
-  std::map<Position, std::size_t> indices{{graph.positions[0], 0}};
+  PositionGraph graph{std::move(starts), {}, {}};
+  std::map<Position, std::size_t> indices;
+  for (const Position& start : graph.positions) indices.emplace(start, indices.size());
   std::vector<std::size_t> queue;
   for (std::size_t index = 0; index < graph.positions.size(); ++index) {
     if (graph.positions.size() > max_position_count) return std::nullopt;

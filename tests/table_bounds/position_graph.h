@@ -22,4 +22,9 @@ struct PositionGraph {
 std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
                                                std::size_t max_position_count);
 
+// The same for the positions that are reachable from any of `starts`, which are distinct.
+std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
+                                               std::size_t max_position_count,
+                                               std::vector<Position> starts);
+
 }  // namespace neroli

@@ -42,9 +42,11 @@ std::unique_ptr<BoundFamily> create_small_anonymous_family(const Puzzle& puzzle,
   return create_anonymous_family(puzzle, rules, space, std::array{5e3, 2e4, 1e5, 5e5, 2e6});
 }
 
-void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bounds) {
+void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bounds,
+                   bool is_consistent = true) {
   for (std::size_t index = 0; index < bounds.size(); ++index) {
     ASSERT_LE(bounds[index], graph.goal_distances[index]) << "inadmissible at index=" << index;
+    if (!is_consistent) continue;
     for (const std::size_t neighbor : graph.neighbors[index])
       ASSERT_LE(bounds[index], bounds[neighbor] + 1) << "inconsistent at index=" << index;
   }
@@ -85,10 +87,10 @@ void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
     SCOPED_TRACE(testing::Message() << "seed=" << seed << " level=" << level);
     const auto bound = family->build_bound(level, 0, {});
     if (!bound) continue;
-    EXPECT_TRUE(bound->is_consistent());
+    EXPECT_TRUE(bound->is_consistent() || puzzle.metric == Metric::kPiece);
     EXPECT_LE(bound->get_byte_count(), family->estimate_cost(level).peak_byte_count);
     const std::vector<MoveBound> bounds = evaluate_positions(*space, *bound, graph->positions);
-    ASSERT_NO_FATAL_FAILURE(verify_bounds(*graph, bounds));
+    ASSERT_NO_FATAL_FAILURE(verify_bounds(*graph, bounds, bound->is_consistent()));
     if (seed % 5 == 0) {
       const auto rebuilt = family->build_bound(level, 0, create_reversed_context());
       ASSERT_EQ(evaluate_positions(*space, *rebuilt, graph->positions), bounds);
@@ -147,8 +149,9 @@ TEST(GreatestBoundTest, LastLevelIsTheGreaterOfBothLastLevels) {
                            std::ranges::max);
     const auto family = combine_families(std::move(additive), std::move(anonymous));
     EXPECT_EQ(evaluate_last_level(*family), expected_bounds);
-    verify_bounds(*graph,
-                  evaluate_positions(*space, *family->build_bound(0, 0, {}), graph->positions));
+    const auto bound = family->build_bound(0, 0, {});
+    verify_bounds(*graph, evaluate_positions(*space, *bound, graph->positions),
+                  bound->is_consistent());
     mixed_count +=
         static_cast<int>(expected_bounds != first_bounds && expected_bounds != second_bounds);
   }

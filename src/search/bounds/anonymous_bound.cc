@@ -1,5 +1,7 @@
 #include "search/bounds/anonymous_bound.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -7,6 +9,7 @@
 #include "search/bounds/column_evaluator.h"
 #include "search/bounds/column_kernels.h"
 #include "search/bounds/level_cache.h"
+#include "search/bounds/piece_search.h"
 
 namespace neroli {
 namespace {
@@ -79,31 +82,93 @@ class AnonymousFamily final : public BoundFamily {
                   std::span<const double> entry_limits)
       : board_(puzzle, rules), space_(space) {
     for (const double limit : entry_limits) {
-      std::optional<AnonymousPlan> plan = plan_anonymous_bound(board_, limit);
-      if (plan && (plans_.empty() || plan->kept_classes != plans_.back().kept_classes))
-        plans_.push_back(std::move(*plan));
+      if (std::optional<AnonymousPlan> plan = plan_anonymous_bound(board_, limit))
+        add_level(std::move(*plan), limit);
     }
   }
 
   [[nodiscard]] std::uint32_t get_level_count() const override {
-    return static_cast<std::uint32_t>(plans_.size());
+    return static_cast<std::uint32_t>(levels_.size());
   }
 
-  [[nodiscard]] BoundCost estimate_cost(std::uint32_t level) const override {
-    return costs_.get_value(level, [&] { return estimate_anonymous_cost(board_, plans_[level]); });
+  [[nodiscard]] BoundCost estimate_cost(std::uint32_t level_index) const override {
+    return costs_.get_value(level_index, [&] {
+      const Level& level = levels_[level_index];
+      if (!has_coarse_floors(level))
+        return estimate_anonymous_cost(board_, level.plan, level.state_budget);
+      const BoundCost floor_cost =
+          estimate_anonymous_cost(board_, levels_[0].plan, level.state_budget);
+      const BoundCost cost = estimate_anonymous_cost(board_, level.plan, 0);
+      return BoundCost{std::max(floor_cost.peak_byte_count, cost.peak_byte_count),
+                       floor_cost.work + cost.work};
+    });
   }
 
   [[nodiscard]] std::shared_ptr<const LowerBound> build_bound(
-      std::uint32_t level, std::uint32_t /*move_limit*/, const ParallelContext& context) override {
-    const AnonymousPlan& plan = plans_[level];
+      std::uint32_t level_index, std::uint32_t /*move_limit*/,
+      const ParallelContext& context) override {
+    const Level& level = levels_[level_index];
+    FloorSource source{.state_budget = level.state_budget};
+    std::vector<std::uint8_t> floors;
+    if (has_coarse_floors(level)) {
+      floors = build_anonymous_table(board_, levels_[0].plan, source, context).floors;
+      source = {.coarse_floors = floors};
+    }
     return std::make_shared<TableBound<AnonymousTables, AnonymousEvaluator>>(
-        space_, AnonymousTables{board_, plan, build_anonymous_table(board_, plan, context)});
+        space_,
+        AnonymousTables{board_, level.plan,
+                        build_anonymous_table(board_, level.plan, source, context)},
+        level.state_budget == 0);
   }
 
  private:
+  struct Level {
+    AnonymousPlan plan;
+    std::int64_t state_budget = 0;  // Of the floors, which always come from the plan of level 0.
+  };
+
+  [[nodiscard]] bool has_coarse_floors(const Level& level) const {
+    return level.state_budget > 0 && level.plan.kept_classes != levels_[0].plan.kept_classes;
+  }
+
+  // Returns the budget of the floors that take as long as `entry_cost` entries of a table.
+  [[nodiscard]] std::int64_t choose_state_budget(const AnonymousPlan& plan,
+                                                 double entry_cost) const {
+    constexpr double kStateCost = 40;
+    constexpr double kMinStateBudget = 16;
+    constexpr double kMaxStateBudget = 0x1p22;
+    // A probe must afford level 0 early.
+    if (levels_.empty()) return 0;
+    const AnonymousPlan& first_plan = levels_[0].plan;
+    const double budget = entry_cost / kStateCost / first_plan.max_column_count;
+    const bool extends_first_plan =
+        std::ranges::mismatch(first_plan.kept_classes, plan.kept_classes).in1 ==
+        first_plan.kept_classes.end();
+    // The other metrics gain more from omitted successors, which need a consistent bound.
+    if (board_.rules.get_metric() != Metric::kPiece || !PieceSearch::supports_plan(first_plan) ||
+        !extends_first_plan || budget < kMinStateBudget)
+      return 0;
+    return static_cast<std::int64_t>(std::min(budget, kMaxStateBudget));
+  }
+
+  // Adds nothing unless the level keeps other classes than the last, or has much higher floors.
+  void add_level(AnonymousPlan plan, double entry_limit) {
+    constexpr std::int64_t kMinBudgetFactor = 8;
+    constexpr double kMinLevelCostFactor = 3;
+    const bool is_new_plan =
+        levels_.empty() || plan.kept_classes != levels_.back().plan.kept_classes;
+    std::int64_t budget =
+        choose_state_budget(plan, is_new_plan ? plan.estimate_entry_cost() / 2 : entry_limit);
+    const std::int64_t last_budget = levels_.empty() ? 0 : levels_.back().state_budget;
+    if (budget > 0) budget = std::max(budget, last_budget);
+    const bool outweighs_table = entry_limit >= kMinLevelCostFactor * plan.estimate_entry_cost();
+    if (is_new_plan || (outweighs_table && budget > kMinBudgetFactor * last_budget))
+      levels_.push_back({std::move(plan), budget});
+  }
+
   AbstractBoard board_;
   const PositionSpace& space_;
-  std::vector<AnonymousPlan> plans_;  // By level.
+  std::vector<Level> levels_;
   LevelCache<BoundCost> costs_;
 };
 

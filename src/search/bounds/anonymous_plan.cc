@@ -80,6 +80,10 @@ AnonymousPlan keep_classes(const AbstractBoard& board, const std::vector<std::si
 
 }  // namespace
 
+double AnonymousPlan::estimate_entry_cost() const {
+  return row_count * (max_column_count + kRowCost);
+}
+
 std::optional<AnonymousPlan> plan_anonymous_bound(const AbstractBoard& board,
                                                   double max_entry_count) {
   std::size_t mover_count = 0;
@@ -103,8 +107,7 @@ std::optional<AnonymousPlan> plan_anonymous_bound(const AbstractBoard& board,
       continue;
     classes.push_back(class_index);
     AnonymousPlan plan = keep_classes(board, classes);
-    if (plan.row_count > 0 &&
-        plan.row_count * (plan.max_column_count + kRowCost) <= max_entry_count) {
+    if (plan.row_count > 0 && plan.estimate_entry_cost() <= max_entry_count) {
       best_plan = std::move(plan);
     } else {
       classes.pop_back();

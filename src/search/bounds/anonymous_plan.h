@@ -26,6 +26,9 @@ struct AnonymousPlan {
   double row_count = 0;
   double max_column_count = 0;
   double placement_count = 0;
+
+  // Returns the number of entries that take as long to compute as the whole table.
+  [[nodiscard]] double estimate_entry_cost() const;
 };
 
 // Keeps the named classes, and then the largest ones, while the table's cost is at most that of

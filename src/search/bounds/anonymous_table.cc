@@ -1,22 +1,30 @@
 // A breadth-first search from the goals, with one bit per column. An anonymous move is the same for
 // all columns whose kept pieces leave it room, so one word operation makes it for 64 entries. Each
-// row pulls from its neighbors, so no two threads write one entry.
+// row pulls from its neighbors, so no two threads write one entry. The entries of a column that it
+// reaches before the column's floor are deferred until then.
 
 #include "search/bounds/anonymous_table.h"
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
+#include <map>
+#include <optional>
 #include <span>
 #include <utility>
 
 #include "base/bits.h"
 #include "search/bounds/empty_set_graph.h"
 #include "search/bounds/pattern_table.h"
+#include "search/bounds/piece_search.h"
 
 namespace neroli {
 namespace {
 
 using ColumnWord = std::uint64_t;
+
+// It limits the memory. Few columns are deferred at one depth.
+constexpr std::size_t kMaxPieceSearchCount = 8;
 
 void set_column_bit(std::span<ColumnWord> words, std::size_t bit) {
   words[bit / 64] |= ColumnWord{1} << (bit % 64);
@@ -49,7 +57,8 @@ class AnonymousSearch {
  public:
   // `column_placements` has the placement of each column of `table`.
   AnonymousSearch(const AbstractBoard& board, const AnonymousPlan& plan, const EmptySetGraph& graph,
-                  std::vector<std::uint32_t> column_placements, const AnonymousTable& table)
+                  std::vector<std::uint32_t> column_placements, std::int64_t state_budget,
+                  AnonymousTable& table)
       : board_(board),
         plan_(plan),
         graph_(graph),
@@ -65,7 +74,12 @@ class AnonymousSearch {
         open_columns_(row_count_, word_count_),
         frontier_{{row_count_, word_count_, (table.columns.size() / 64) + 1},
                   std::vector<std::uint8_t>(row_count_ + 1)},
-        next_frontier_(frontier_) {}
+        next_frontier_(frontier_),
+        state_budget_(state_budget),
+        deferring_columns_(word_count_),
+        deferred_entries_(graph.parts.size()) {
+    if (state_budget > 0) piece_search_.emplace(board, plan, graph, kept_moves_, table);
+  }
 
   void search_all_depths(const ParallelContext& context) {
     index_columns(context);
@@ -77,12 +91,13 @@ class AnonymousSearch {
       std::ranges::fill(rest.first(std::min(rest.size(), kFillSize)), kNoDistance);
     });
     context.run_parts(graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
-    for (int depth = 0; add_outside_placements(depth); ++depth) {
+    for (int depth = 0; add_outside_placements(depth) || !deferred_columns_.empty(); ++depth) {
       if (depth + 1 == kMaxDistance) return table_.distances.saturate_distances();
       context.throw_if_stopped();
       std::swap(frontier_, next_frontier_);
       const auto distance = static_cast<std::uint8_t>(depth + 1);
       context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, distance); });
+      release_columns(distance, context);
     }
   }
 
@@ -93,10 +108,12 @@ class AnonymousSearch {
     std::vector<std::uint8_t> has_columns;  // By row.
   };
 
-  // A move of a kept piece, from a column to a bit of a Frontier's row.
-  struct KeptMove {
-    std::uint32_t column = 0;
-    std::uint32_t neighbor_bit = 0;
+  using ColumnAndRow = std::pair<std::uint32_t, std::uint32_t>;
+
+  struct DeferredColumn {
+    std::vector<std::uint32_t> rows;
+    std::int64_t state_budget = 0;
+    bool has_reached_floor = false;
   };
 
   void index_columns(const ParallelContext& context) {
@@ -115,7 +132,11 @@ class AnonymousSearch {
       }
       for (std::size_t index = 0; index < piece_sections_.size(); ++index)
         columns_by_slot_[piece_sections_[index]][placement.get_slots()[index]].push_back(column);
-      if (table_.kept_distances[column_placements_[column]] > 0) continue;
+      if (table_.kept_distances[column_placements_[column]] > 0) {
+        if (piece_search_ || table_.floors[column_placements_[column]] > 0)
+          set_column_bit(deferring_columns_, column);
+        continue;
+      }
       for (std::size_t goal = 0; goal < board_.puzzle.goals.size(); ++goal) {
         if (placement.can_meet_goal(goal)) set_column_bit(goal_columns_.get_set(goal), column);
       }
@@ -211,6 +232,7 @@ class AnonymousSearch {
     const EmptySetGraph::Part& part = graph_.parts[part_index];
     std::uint32_t row = part.first_row;
     std::uint32_t first_edge = 0;
+    const bool defers_entries = std::ranges::any_of(deferring_columns_, std::identity{});
     for (const std::uint32_t end_edge : part.edge_ends) {
       const std::span<ColumnWord> columns = next_frontier_.columns.get_set(row);
       std::ranges::fill(columns, 0);
@@ -219,9 +241,65 @@ class AnonymousSearch {
           if (frontier_.has_columns[edge.neighbor] != 0) pull_edge(edge, columns);
         }
       }
+      if (defers_entries) defer_entries(row, deferred_entries_[part_index]);
       accept_columns(row++, distance);
       first_edge = end_edge;
     }
+  }
+
+  // Closes those entries of the next frontier's row whose columns are below their floors.
+  void defer_entries(std::uint32_t row, std::vector<ColumnAndRow>& entries) {
+    const std::span<const ColumnWord> columns = next_frontier_.columns.get_set(row);
+    const std::span<ColumnWord> open_columns = open_columns_.get_set(row);
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      const ColumnWord word = columns[index] & open_columns[index] & deferring_columns_[index];
+      open_columns[index] ^= word;
+      visit_bits({&word, 1},
+                 [&](std::size_t bit) { entries.emplace_back((64 * index) + bit, row); });
+    }
+  }
+
+  bool is_below_floor(std::uint32_t column, DeferredColumn& deferred, std::uint8_t distance,
+                      const ParallelContext& context) {
+    if (distance < table_.floors[column_placements_[column]]) return true;
+    if (!piece_search_) return false;
+    PieceSearch::Query query{column, deferred.rows, 0, distance};
+    for (std::size_t slot = 0; slot < plan_.tracked_cells.size(); ++slot) {
+      const ColumnWord word = uncovering_columns_.get_set(plan_.tracked_cells[slot])[column / 64];
+      query.uncovered_cells |= ((word >> (column % 64)) & 1) << slot;
+    }
+    return piece_search_->refute_limit(query, deferred.state_budget, context);
+  }
+
+  // Adds the deferred entries of the columns whose floor is `distance` to the next frontier.
+  void release_columns(std::uint8_t distance, const ParallelContext& context) {
+    for (std::vector<ColumnAndRow>& entries : deferred_entries_) {
+      for (const auto& [column, row] : std::exchange(entries, {})) {
+        deferred_columns_.try_emplace(column, DeferredColumn{{}, state_budget_})
+            .first->second.rows.push_back(row);
+      }
+    }
+    std::vector<std::pair<const std::uint32_t, DeferredColumn>*> elements;
+    for (auto& element : deferred_columns_) elements.push_back(&element);
+    std::atomic<std::size_t> next_index = 0;
+    context.run_parts(std::min(elements.size(), kMaxPieceSearchCount), [&](std::size_t /*part*/) {
+      for (std::size_t index = next_index++; index < elements.size(); index = next_index++) {
+        auto& [column, deferred] = *elements[index];
+        deferred.has_reached_floor = !is_below_floor(column, deferred, distance, context);
+      }
+    });
+    for (const auto& [column, deferred] : deferred_columns_) {
+      if (!deferred.has_reached_floor) continue;
+      table_.floors[column_placements_[column]] = distance;
+      deferring_columns_[column / 64] ^= ColumnWord{1} << (column % 64);
+      for (const std::uint32_t row : deferred.rows) {
+        table_.distances.get_bytes()[(std::size_t{column} * row_count_) + row] = distance;
+        set_column_bit(next_frontier_.columns.get_set(row), column);
+        next_frontier_.has_columns[row] = 1;
+      }
+    }
+    std::erase_if(deferred_columns_,
+                  [](const auto& element) { return element.second.has_reached_floor; });
   }
 
   void pull_edge(EmptySetGraph::Edge edge, std::span<ColumnWord> columns) {
@@ -240,7 +318,7 @@ class AnonymousSearch {
   const AbstractBoard& board_;
   const AnonymousPlan& plan_;
   const EmptySetGraph& graph_;
-  const AnonymousTable& table_;
+  AnonymousTable& table_;
   std::vector<std::uint32_t> column_placements_;
   std::uint32_t row_count_;
   std::size_t word_count_;                   // Of a set of columns.
@@ -251,10 +329,15 @@ class AnonymousSearch {
   ColumnSets uncovering_columns_;  // By tracked cell: those in which no kept piece covers it.
   ColumnSets goal_columns_;        // By goal.
   ColumnSets mover_columns_;       // By anonymous mover.
-  std::vector<std::vector<std::vector<KeptMove>>> kept_moves_;  // By mover, then by destination.
+  KeptMoveLists kept_moves_;
   ColumnSets open_columns_;  // By row: the valid entries without a distance.
   Frontier frontier_;
   Frontier next_frontier_;
+  std::int64_t state_budget_;
+  std::optional<PieceSearch> piece_search_;
+  std::vector<ColumnWord> deferring_columns_;  // Those that may still be below their floors.
+  std::vector<std::vector<ColumnAndRow>> deferred_entries_;  // By part, of the current depth.
+  std::map<std::uint32_t, DeferredColumn> deferred_columns_;
 };
 
 // Returns the distance of each placement of the kept pieces on a board without the others.
@@ -284,6 +367,7 @@ bool are_pieces_inside(const AnonymousPlan& plan, std::span<const Slot> slots) {
 }  // namespace
 
 AnonymousTable build_anonymous_table(const AbstractBoard& board, const AnonymousPlan& plan,
+                                     const FloorSource& floor_source,
                                      const ParallelContext& context) {
   PlacementRanker ranker(plan.kept_pattern.list_sections(board));
   std::vector<std::uint8_t> distances = compute_kept_distances(board, plan.kept_pattern, context);
@@ -298,16 +382,27 @@ AnonymousTable build_anonymous_table(const AbstractBoard& board, const Anonymous
     columns[rank] = static_cast<std::uint32_t>(column_placements.size());
     column_placements.push_back(rank);
   }
+  std::vector<std::uint8_t> floors;
+  for (const std::uint8_t floor : floor_source.coarse_floors)
+    floors.insert(floors.end(), distances.size() / floor_source.coarse_floors.size(), floor);
+  floors.resize(distances.size());
   const EmptySetGraph graph = build_empty_set_graph(board, plan, context);
   AnonymousTable table{
-      std::move(ranker), graph.row_ranker, std::move(distances), std::move(columns),
+      std::move(ranker),
+      graph.row_ranker,
+      std::move(distances),
+      std::move(columns),
+      std::move(floors),
       DistanceArray(column_placements.size() * graph.row_ranker.get_placement_count())};
-  AnonymousSearch(board, plan, graph, std::move(column_placements), table)
+  AnonymousSearch(board, plan, graph, std::move(column_placements), floor_source.state_budget,
+                  table)
       .search_all_depths(context);
   return table;
 }
 
-BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPlan& plan) {
+BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPlan& plan,
+                                  std::int64_t state_budget) {
+  constexpr std::uint64_t kStateWork = 16;
   const GraphSize kept_size = estimate_graph_size(board, plan.kept_pattern);
   const PatternCost kept_cost = estimate_pattern_cost(board, plan.kept_pattern, kept_size);
   const std::uint64_t edge_count = estimate_edge_count(board, plan);
@@ -321,9 +416,11 @@ BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPla
   return {.peak_byte_count = DistanceArray::estimate_bytes(row_count * column_count) +
                              (set_count * (set_size + 8)) +
                              (edge_count * sizeof(EmptySetGraph::Edge)) +
-                             (2 * (kept_cost.index_byte_count + kept_cost.temporary_byte_count)),
+                             (2 * (kept_cost.index_byte_count + kept_cost.temporary_byte_count)) +
+                             (kMaxPieceSearchCount * state_budget * PieceSearch::kStateByteCount),
           .work = (2 * kept_cost.graph_work) + kept_cost.table_work +
-                  (edge_count * (kept_size.node_count + 700) / 180)};
+                  (edge_count * (kept_size.node_count + 700) / 180) +
+                  (column_count * state_budget * kStateWork)};
 }
 
 }  // namespace neroli

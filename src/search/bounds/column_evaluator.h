@@ -35,14 +35,14 @@ class ColumnEvaluator : public BoundEvaluator {
   std::unique_ptr<BatchDecoder> decoder_;
 };
 
-// A bound that consists of the exact goal distances of abstractions, and so is consistent.
+// A bound that consists of the goal distances of abstractions. Exact ones are consistent.
 template <typename Tables, typename Evaluator>
 class TableBound final : public LowerBound {
  public:
-  TableBound(const PositionSpace& space, Tables tables)
-      : space_(space), tables_(std::move(tables)) {}
+  TableBound(const PositionSpace& space, Tables tables, bool is_consistent = true)
+      : space_(space), tables_(std::move(tables)), is_consistent_(is_consistent) {}
 
-  [[nodiscard]] bool is_consistent() const override { return true; }
+  [[nodiscard]] bool is_consistent() const override { return is_consistent_; }
   [[nodiscard]] std::uint64_t get_byte_count() const override { return tables_.byte_count; }
   [[nodiscard]] std::unique_ptr<BoundEvaluator> create_evaluator() const override {
     return std::make_unique<Evaluator>(space_, tables_);
@@ -51,6 +51,7 @@ class TableBound final : public LowerBound {
  private:
   const PositionSpace& space_;
   Tables tables_;
+  bool is_consistent_;
 };
 
 }  // namespace neroli

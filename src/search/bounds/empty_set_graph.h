@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "search/bounds/anonymous_plan.h"
@@ -31,6 +32,14 @@ struct EmptySetGraph {
     std::vector<std::uint32_t> edge_ends;  // By row of the part.
     std::vector<Edge> edges;
   };
+
+  [[nodiscard]] std::span<const Edge> get_edges(std::uint32_t row) const {
+    const Part& part = parts[row / parts.front().edge_ends.size()];
+    const std::uint32_t index = row - part.first_row;
+    return std::span(part.edges)
+        .first(part.edge_ends[index])
+        .subspan(index == 0 ? 0 : part.edge_ends[index - 1]);
+  }
 
   PlacementRanker row_ranker;  // Its slots are the indices of the tracked cells.
   std::vector<Mover> movers;   // The anonymous ones first.
