@@ -11,5 +11,5 @@ started again at depth 0 with single positions, or its driver left it.
 
 **Test.** `BoundPlannerTest.ProbeReplacesALevelThatExceedsTheMemoryOfANewDriver`.
 
-**Limit.** A probe's tables get an eighth, and its beam a sixteenth, of the smallest member's memory for searches. With `--memory 64MiB`, `auto` therefore stayed
-exhaustive on Korf's first fifteen puzzle and on the 12×12 course board. `--method bounded` solved both, and `auto` solved the first with 96 MiB. No test covers this.
+**A second fault.** A probe's tables got an eighth, and its beam a sixteenth, of the memory for searches, and the beam's estimate assumed 64 shards at any width. With `--memory 64MiB`, `auto` therefore stayed
+exhaustive on a fifteen puzzle. A probe now has the limits of `--method bounded` up to 32 MiB (`BoundPlannerTest.ProbeFitsInLittleMemory`). The 12×12 course board needs larger tables with either method.

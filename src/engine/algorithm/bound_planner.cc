@@ -15,6 +15,8 @@
 #include "design/forecast/placement_count.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_phase.h"
+#include "engine/algorithm/search_state.h"
+#include "engine/protocol/round_summary.h"
 #include "jobs/outcome_codec.h"
 #include "search/bounds/beam_search.h"
 
@@ -25,15 +27,29 @@ namespace {
 
 // The limits are chosen so that each search costs about this many times the one before it.
 constexpr double kTargetGrowth = 3;
+constexpr std::uint64_t kMaxExpectedGrowth = 6;
 // A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
 constexpr std::uint64_t kProbeTableDivisor = 8;
+constexpr std::uint64_t kDistantGoalTableDivisor = 4;
 constexpr std::uint64_t kBeamDivisor = 16;
 // A job with counts first probes this much later, and with half of the work.
 constexpr std::uint64_t kFullJobProbeFactor = 32;
-// It does so only if its enumeration is expected to take this much work: about 14 CPU hours.
-constexpr double kMinFullJobWork = 1e12;
+// It does so only if its enumeration is *infeasible*: expected to take over 14 CPU hours.
+constexpr double kMaxFeasibleWork = 1e12;
 // The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
 constexpr double kMinGain = 64;
+// From kMinHorizonSampleWork on, an infeasible enumeration needs that gain only at the depth that
+// it would reach with kHorizonWork.
+constexpr double kMinHorizonSampleWork = 2e8;
+constexpr double kHorizonWork = 1e11;
+// A trial that has exceeded its budget is repeated once the exhaustive search has cost this many
+// times as much.
+constexpr std::uint64_t kTrialRetryFactor = 8;
+
+// A key with more neighbors than this costs more than one unit of work, except in a lot.
+constexpr double kUnitNeighborCount = 8;
+// A probe may use a quarter of the memory for searches, or this much of it.
+constexpr std::uint64_t kMinProbeCapacityBytes = 32 << 20;
 
 // The threads that a probe counts on: for most tables, and for the work that is mostly serial.
 constexpr std::size_t kTableThreadCount = 4;
@@ -46,6 +62,23 @@ constexpr std::uint64_t kMaxBeamMoveCount = 2048;
 
 bool is_full_job(const wire::SearchState& state) {
   return state.exhaustive_phase().kind() == wire::PHASE_KIND_ENUMERATION;
+}
+
+// Returns the ratio of the keys of the exhaustive search's last two depths, within limits.
+double estimate_key_growth(const wire::SearchState& state) {
+  constexpr double kMaxKeyGrowth = 5;
+  const std::uint64_t older_count = get_digest(state.expected_digests(), kOlderRole).count;
+  return std::clamp(
+      static_cast<double>(get_frontier_size(state)) / static_cast<double>(older_count + 1), 1.0,
+      kMaxKeyGrowth);
+}
+
+// Returns the keys that the exhaustive search has expanded when a probe beside its next step can
+// take effect.
+std::uint64_t forecast_probed_work(const wire::SearchState& state) {
+  return state.phase_work() +
+         static_cast<std::uint64_t>(estimate_key_growth(state) *
+                                    static_cast<double>(get_frontier_size(state)));
 }
 
 // Returns p such that the positions up to depth d are about proportional to d^p near the last
@@ -88,9 +121,9 @@ class BoundPlanner {
     const bool is_too_small = loaded && loaded->move_limit && !bound_;
     const bool gives_up = progress_.has_max_search_work() &&
                           (is_too_small || progress_.search_work() > progress_.max_search_work());
-    if (gives_up) record_probe("engine.abandon_bounded_search");
-    if (gives_up || plan_.lower_bound() >= kInfiniteBound - 1) progress_.set_is_disabled(true);
-    if (progress_.is_disabled()) {
+    if (gives_up) end_trial();
+    if (plan_.lower_bound() >= kInfiniteBound - 1) progress_.set_is_disabled(true);
+    if (gives_up || progress_.is_disabled()) {
       *plan_.mutable_next_phase() = state_.exhaustive_phase();
       return;
     }
@@ -99,32 +132,60 @@ class BoundPlanner {
     if (progress_.probed_work() > 0)
       earned_work = std::min(earned_work, progress_.probed_work() / 4);
     earned_work += progress_.search_work() + progress_.last_work();
-    const BoundChoice choice = choose_tables(earned_work);
+    // New tables can shorten only the searches that remain.
+    const bool is_last_search =
+        !progress_.best_known_solution().empty() &&
+        plan_.lower_bound() + progress_.limit_increment() >= progress_.best_known_move_count();
+    const BoundChoice choice = choose_tables(
+        is_last_search && progress_.last_work() > 0 ? progress_.last_work() : earned_work);
     if (choice != loaded || !bound_) return set_next_phase(wire::PHASE_KIND_PLANNING, choice);
     if (!choice.move_limit) search_best_known_solution(earned_work / kBeamDivisor);
     set_next_phase(wire::PHASE_KIND_BOUNDED, choice);
     plan_.mutable_next_phase()->set_move_limit(choice.move_limit ? *choice.move_limit
                                                                  : choose_move_limit());
-    std::uint64_t max_work = find_next_level_work().value_or(UINT64_MAX);
+    // Tables that depend on the limit refute it, or keep only optimal solutions, at every level.
+    std::uint64_t max_work = choice.move_limit ? UINT64_MAX : find_next_level_work();
+    max_work = std::max(max_work, kMaxExpectedGrowth * progress_.last_work());
     if (progress_.has_max_search_work()) max_work = std::min(max_work, progress_.max_search_work());
     progress_.set_max_phase_work(max_work);
   }
 
+  void end_trial() {
+    record_probe("engine.abandon_bounded_search");
+    const std::uint64_t work = std::max(progress_.search_work(), progress_.max_search_work());
+    // The next probe is due at twice this work.
+    progress_.set_probed_work(work * (kTrialRetryFactor / 2));
+    progress_.clear_search_work();
+    progress_.clear_max_search_work();
+    if (context_.node.tuning.bounded_search_depth) progress_.set_is_disabled(true);
+  }
+
+  // The proven depths that the exhaustive search has yet to expand would multiply its work. Its
+  // growth slows, so only half of them count.
+  [[nodiscard]] std::uint64_t compute_trial_work() const {
+    constexpr double kMaxTrialWork = 1e15;
+    const std::uint64_t depth = std::min<std::uint64_t>(state_.depth(), plan_.lower_bound());
+    const double factor =
+        std::pow(estimate_key_growth(state_), static_cast<double>(plan_.lower_bound() - depth) / 2);
+    const double work = factor * static_cast<double>(progress_.probed_work()) / 4;
+    return std::max(static_cast<std::uint64_t>(std::min(work, kMaxTrialWork)),
+                    context_.node.tuning.initial_table_work);
+  }
+
   void probe_bounds() {
-    const std::uint64_t work = state_.phase_work();
-    progress_.set_probed_work(work);
+    progress_.set_probed_work(forecast_probed_work(state_));
     const SearchTuning& tuning = context_.node.tuning;
     if (!tuning.bounded_search_depth && !predict_bounded_gain()) return;
     // Without a predicted gain, the change is only a trial.
     if (tuning.bounded_search_depth || catalog_.choose_tables(progress_.level(), 0).move_limit)
-      progress_.set_max_search_work(std::max(work / 4, tuning.initial_table_work));
+      progress_.set_max_search_work(compute_trial_work());
     plan_.mutable_next_phase()->set_kind(wire::PHASE_KIND_PLANNING);
   }
 
   // Returns true if the exhaustive search should end.
   bool predict_bounded_gain() {
     const std::vector<std::uint64_t> histogram = list_exhaustive_counts(state_);
-    if (is_full_job(state_) && estimate_enumeration_work(histogram) < kMinFullJobWork) return false;
+    if (is_full_job(state_) && is_enumeration_feasible(histogram)) return false;
     // The level can be that of a driver with more memory.
     if (!is_within_limits(catalog_.estimate_cost(progress_.level()))) {
       progress_.clear_level();
@@ -132,10 +193,12 @@ class BoundPlanner {
     }
     // The other members wait for the probe, and so do the threads that its tables cannot use.
     const std::uint64_t work =
-        state_.phase_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
-    const bool depends_on_limit = catalog_.choose_tables(1, 0).move_limit.has_value();
-    BoundChoice choice = choose_tables(limit_work(
-        work / kProbeTableDivisor, depends_on_limit ? kNarrowThreadCount : kTableThreadCount));
+        progress_.probed_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
+    const bool has_distant_goal =
+        progress_.best_known_move_count() > 2 * state_.depth() && is_surely_infeasible(histogram);
+    BoundChoice choice = choose_tables(
+        limit_work(work / (has_distant_goal ? kDistantGoalTableDivisor : kProbeTableDivisor),
+                   depends_on_limit() ? kNarrowThreadCount : kTableThreadCount));
     load_tables(choice);
     // A level's cost includes all limits that it can refute.
     while (bound_ && choice.move_limit && *choice.move_limit < plan_.lower_bound() &&
@@ -148,11 +211,41 @@ class BoundPlanner {
     if (choice.move_limit) return true;
     search_best_known_solution(work / kBeamDivisor);
     if (progress_.best_known_solution().empty()) return false;
-    // A search with limit L has about as many positions as a blind one to depth L - start_bound_.
-    const double move_count = progress_.best_known_move_count();
-    const double gain = std::pow(move_count / std::max(move_count - start_bound_, 1.0),
-                                 estimate_growth_exponent(histogram));
-    return gain >= kMinGain * count_positions_per_key();
+    const double exponent = estimate_growth_exponent(histogram);
+    const auto has_gain = [&](double move_limit) {
+      // Such a search has about as many positions as a blind one to move_limit - start_bound_.
+      return std::pow(move_limit / std::max(move_limit - start_bound_, 1.0), exponent) >=
+             kMinGain * count_positions_per_key();
+    };
+    if (has_gain(progress_.best_known_move_count())) return true;
+    // A poor solution hides the gain at all depths that the job has the time to reach.
+    const double work_factor = std::max(kHorizonWork / count_probed_units(), kMinGain);
+    return exponent > 0 &&
+           has_gain(static_cast<double>(state_.depth()) * std::pow(work_factor, 1 / exponent)) &&
+           is_surely_infeasible(histogram);
+  }
+
+  [[nodiscard]] double count_probed_units() const {
+    return static_cast<double>(progress_.probed_work()) * estimate_key_work();
+  }
+
+  [[nodiscard]] bool is_surely_infeasible(std::span<const std::uint64_t> histogram) const {
+    return count_probed_units() >= kMinHorizonSampleWork && !is_enumeration_feasible(histogram);
+  }
+
+  [[nodiscard]] bool depends_on_limit() const {
+    return catalog_.choose_tables(1, 0).move_limit.has_value();
+  }
+
+  // Returns the BoundCost::work of one key of this puzzle's exhaustive search.
+  [[nodiscard]] double estimate_key_work() const {
+    if (depends_on_limit()) return 1;
+    return std::max(1.0, static_cast<double>(state_.neighbor_count()) / kUnitNeighborCount);
+  }
+
+  // Returns the cost of a level's tables in such keys.
+  [[nodiscard]] std::uint64_t convert_to_keys(const BoundCost& cost) const {
+    return static_cast<std::uint64_t>(static_cast<double>(cost.work) / estimate_key_work());
   }
 
   // Returns what `useful_thread_count` threads do in the time in which all threads do `work`.
@@ -161,13 +254,13 @@ class BoundPlanner {
     return work * std::min(useful_thread_count, threads_.thread_count) / threads_.thread_count;
   }
 
-  [[nodiscard]] double estimate_enumeration_work(std::span<const std::uint64_t> histogram) const {
+  [[nodiscard]] bool is_enumeration_feasible(std::span<const std::uint64_t> histogram) const {
     constexpr std::size_t kPlacementStateBudget = 10'000;
     const MemoryReservation memory =
         context_.node.memory_accountant.charge_bytes(kEstimateMemoryBytes);
     const std::optional<double> position_count = extrapolate_position_count(
         histogram, count_placements(context_.puzzle, kPlacementStateBudget));
-    return position_count.value_or(INFINITY) / count_positions_per_key();
+    return position_count.value_or(INFINITY) / count_positions_per_key() < kMaxFeasibleWork;
   }
 
   // A key of labels or of weighted positions stands for several positions.
@@ -210,8 +303,9 @@ class BoundPlanner {
     const std::uint64_t capacity_bytes =
         std::min(context_.node.memory_accountant.get_capacity_bytes(),
                  context_.prepared->catalog.get_member_capacity());
+    if (state_.action() == wire::ROUND_ACTION_PLAN) return capacity_bytes;
     // A probe runs beside an exhaustive search, and the node's admission does not know of it.
-    return state_.action() == wire::ROUND_ACTION_PLAN ? capacity_bytes : capacity_bytes / 4;
+    return std::max(capacity_bytes / 4, std::min(capacity_bytes, kMinProbeCapacityBytes));
   }
 
   [[nodiscard]] bool is_within_limits(const BoundCost& cost) const {
@@ -227,18 +321,18 @@ class BoundPlanner {
     for (std::uint32_t level = progress_.next_level(); level < catalog_.get_level_count();
          ++level) {
       const BoundCost cost = catalog_.estimate_cost(level);
-      if (is_within_limits(cost) && cost.work <= max_work) best_level = level;
+      if (is_within_limits(cost) && convert_to_keys(cost) <= max_work) best_level = level;
     }
     return catalog_.choose_tables(best_level, plan_.lower_bound());
   }
 
-  [[nodiscard]] std::optional<std::uint64_t> find_next_level_work() const {
+  [[nodiscard]] std::uint64_t find_next_level_work() const {
     for (std::uint32_t level = progress_.next_level(); level < catalog_.get_level_count();
          ++level) {
       const BoundCost cost = catalog_.estimate_cost(level);
-      if (is_within_limits(cost)) return cost.work;
+      if (is_within_limits(cost)) return convert_to_keys(cost);
     }
-    return std::nullopt;
+    return UINT64_MAX;
   }
 
   // A limit above the optimum only costs time, and the best known solution is within its own.
@@ -271,7 +365,8 @@ class BoundPlanner {
                      : std::clamp(4 * plan_.lower_bound(), kMinBeamMoveCount, kMaxBeamMoveCount));
     const PositionSpace& space = *context_.space;
     const std::uint64_t parallel_width =
-        max_work / (max_move_count + 1) / (state_.neighbor_count() + 2) / 2;
+        static_cast<std::uint64_t>(static_cast<double>(max_work) * estimate_key_work()) /
+        (max_move_count + 1) / (state_.neighbor_count() + 2) / 2;
     // A beam uses one thread per kBeamWidthPerThread, so a wider one takes no longer.
     std::uint64_t width = limit_work(parallel_width, kNarrowThreadCount);
     width = std::bit_floor(width >= kBeamWidthPerThread ? parallel_width : width);
@@ -320,7 +415,7 @@ bool is_bound_probe_due(const wire::SearchState& state, const AttemptContext& co
       std::max(tuning.min_probe_work * (is_full_job(state) ? kFullJobProbeFactor : 1),
                2 * state.bound_progress().probed_work());
   const bool is_due = tuning.bounded_search_depth ? state.depth() == *tuning.bounded_search_depth
-                                                  : state.phase_work() >= min_work;
+                                                  : forecast_probed_work(state) >= min_work;
   return is_due && !state.is_replay() && !state.bound_progress().is_disabled() &&
          state.phase().kind() == state.exhaustive_phase().kind() && !context.puzzle.goals.empty() &&
          state.goal_key().empty() && state.pending_goal_key().empty() &&

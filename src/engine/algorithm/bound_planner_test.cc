@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/test_helpers.h"
@@ -9,13 +10,65 @@
 namespace neroli {
 namespace {
 
+wire::Invite create_invite(const std::string& puzzle) {
+  wire::Invite invite;
+  invite.mutable_options()->set_solution_only(true);
+  invite.set_canonical_puzzle(serialize_puzzle(parse_puzzle(puzzle)));
+  return invite;
+}
+
+// Returns a state before a step, whose depths so far have doubled.
+wire::SearchState create_step_state(const wire::Invite& invite, int depth) {
+  wire::SearchState state = create_initial_state(invite);
+  state.set_action(wire::ROUND_ACTION_STEP);
+  state.set_depth(depth);
+  for (int index = 0; index < depth; ++index) state.add_depth_histogram(std::uint64_t{1} << index);
+  state.set_phase_work(std::uint64_t{1} << depth);
+  state.set_progress(state.phase_work());
+  return state;
+}
+
+// A node with `--memory 64MiB` has this much for searches.
+TEST(BoundPlannerTest, ProbeFitsInLittleMemory) {
+  NodeResources node;
+  node.memory_accountant = MemoryAccountant(17 << 20);
+  const wire::Invite invite = create_invite(R"({"metric": "step",
+      "start": ["HN.B", "GFMJ", "IOKD", "CLEA"], "goal": [".ABC", "DEFG", "HIJK", "LMNO"]})");
+  const AttemptContext context(node, "job", invite);
+  const wire::BoundPlan plan = plan_bounded_search(create_step_state(invite, 23), context, {});
+  EXPECT_GT(plan.progress().best_known_move_count(), plan.lower_bound());
+  EXPECT_EQ(plan.next_phase().kind(), wire::PHASE_KIND_PLANNING);
+}
+
+TEST(BoundPlannerTest, RepeatsAnAbandonedTrialAfterMoreExhaustiveWork) {
+  NodeResources node;
+  const wire::Invite invite = create_invite(
+      R"({"kind": "parking", "target": "X", "start": ["..A.", "XXA.", "....", "...."]})");
+  const AttemptContext context(node, "job", invite);
+  wire::SearchState state = create_step_state(invite, 21);
+  const wire::BoundPlan trial = plan_bounded_search(state, context, {});
+  ASSERT_EQ(trial.next_phase().kind(), wire::PHASE_KIND_PLANNING);
+  const std::uint64_t trial_work = trial.progress().max_search_work();
+
+  *state.mutable_bound_progress() = trial.progress();
+  state.mutable_bound_progress()->set_search_work(trial_work + 1);
+  begin_phase(state, trial.next_phase());
+  const wire::BoundPlan retreat = plan_bounded_search(state, context, {});
+  ASSERT_EQ(retreat.next_phase().kind(), wire::PHASE_KIND_SOLUTION);
+
+  state = create_step_state(invite, 21);
+  *state.mutable_bound_progress() = retreat.progress();
+  EXPECT_FALSE(is_bound_probe_due(state, context));
+  state.set_phase_work(16 * trial_work);
+  ASSERT_TRUE(is_bound_probe_due(state, context));
+  EXPECT_GT(plan_bounded_search(state, context, {}).progress().max_search_work(), 2 * trial_work);
+}
+
 // A RepresentationError would take the exhaustive search back to depth 0.
 TEST(BoundPlannerTest, ProbeReplacesALevelThatExceedsTheMemoryOfANewDriver) {
   constexpr std::uint64_t kCapacityBytes = 8 << 20;
-  wire::Invite invite;
-  invite.mutable_options()->set_solution_only(true);
-  invite.set_canonical_puzzle(serialize_puzzle(parse_puzzle(R"({"metric": "step",
-      "start": ["ABCD", "EFGH", "IJKL", "MON."], "goal": ["ABCD", "EFGH", "IJKL", "MNO."]})")));
+  const wire::Invite invite = create_invite(R"({"metric": "step",
+      "start": ["ABCD", "EFGH", "IJKL", "MON."], "goal": ["ABCD", "EFGH", "IJKL", "MNO."]})");
   NodeResources node;
   node.memory_accountant = MemoryAccountant(kCapacityBytes);
   const AttemptContext context(node, "job", invite);

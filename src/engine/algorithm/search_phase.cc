@@ -191,6 +191,8 @@ class BoundedPhase final : public SolutionPhase {
     progress.set_search_work(progress.search_work() + get_work(state));
     if (has_reached_target(state)) {
       record_probe("engine.abandon_move_limit");
+      progress.set_last_work(get_work(state));
+      progress.clear_previous_work();
     } else if (state.min_pruned_length() == 0) {
       // No greater limit has more positions. Only an exhaustive search may report "unsolvable".
       progress.set_is_disabled(true);

@@ -18,6 +18,10 @@ namespace {
 constexpr std::size_t kMinShardWidth = 1024;
 constexpr std::size_t kMaxShardCount = 64;
 
+std::size_t count_shards(std::size_t width) {
+  return std::clamp<std::size_t>(width / kMinShardWidth, 1, kMaxShardCount);
+}
+
 // A set of hashes. A collision only drops a position from the beam.
 class HashSet {
  public:
@@ -57,7 +61,7 @@ class BeamSearch {
       : space_(space),
         bound_(bound),
         word_count_(space.get_key_word_count()),
-        shards_(std::clamp<std::size_t>(width / kMinShardWidth, 1, kMaxShardCount)),
+        shards_(count_shards(width)),
         shard_width_(width / shards_.size()),
         feature_counts_(puzzle, width) {
     for (Shard& shard : shards_) {
@@ -273,7 +277,7 @@ std::uint64_t estimate_beam_bytes(const PositionSpace& space, std::size_t width,
   // A HashSet is at least a quarter full. A successor is in up to four arrays, and has 96 bytes for
   // its selection.
   const std::uint64_t depth_size =
-      (width * (key_size + (4 * sizeof(std::uint64_t)))) + (kMaxShardCount * 64);
+      (width * (key_size + (4 * sizeof(std::uint64_t)))) + (count_shards(width) * 64);
   return (depth_size * (std::uint64_t{max_move_count} + 1)) +
          (width * space.get_max_move_count() * ((4 * key_size) + 96)) +
          FeatureCounts::estimate_bytes(width);
