@@ -100,9 +100,13 @@ void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution
 // Omits a grid of long labels, which can exceed the memory that a reply reserves for the record.
 void add_start_grid(const Puzzle& puzzle, Json& object) {
   constexpr std::size_t kMaxStartGridBytes = 4096;
-  std::string grid = fmt::format(
+  // Each cell is as wide as the longest label, and has a separator.
+  const auto is_too_long = [&](const PieceView& view) {
+    return puzzle.terrain.size() * (view.piece->label.size() + 1) > kMaxStartGridBytes;
+  };
+  if (std::ranges::any_of(list_pieces(puzzle), is_too_long)) return;
+  object["start"] = fmt::format(
       "{}\n", fmt::join(format_position_rows(puzzle, get_start_position(puzzle)), "\n"));
-  if (grid.size() <= kMaxStartGridBytes) object["start"] = std::move(grid);
 }
 
 void add_solution_bounds(const SearchProgress& progress, Json& object) {
