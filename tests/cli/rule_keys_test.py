@@ -3,7 +3,7 @@
 import json
 import sqlite3
 
-from support import CommandTest, run_tests
+from support import REPOSITORY, CommandTest, run_tests
 
 CARRIED = """
 carry = true
@@ -61,6 +61,13 @@ class RuleKeysTest(CommandTest):
         for metric, key in (("step", "stops"), ("push", "carry")):
             process = self.run_neroli("check", path, "--metric", metric, expected_status=2)
             self.assertIn(f"{key}: this key cannot be combined", process.stdout + process.stderr)
+
+    def test_example_equals_the_reference(self):
+        path = REPOSITORY / "examples" / "forklift.json"
+        job = self.run_json("solve", path)[0]
+        reference = self.run_json("reference", path)[0]
+        self.assertEqual(job["result"], {key: reference[key] for key in job["result"]})
+        self.assertEqual((len(job["card_notation"]), job["card_notation"][-1]), (24, "F+K:D2"))
 
     def test_hints_name_the_carried_piece(self):
         self.run_neroli("hints", self.write_file("carried.toml", CARRIED), "-o", "hints.db")
