@@ -23,6 +23,15 @@ Scenario create_fallback_scenario() {
   return scenario;
 }
 
+// Each step has several tasks, so that the simulated file thread keeps up with the steps.
+Scenario create_matrix_scenario(std::size_t node_count) {
+  Scenario scenario = create_long_job_scenario(node_count, 1);
+  scenario.tuning.min_task_key_count = 1;
+  scenario.tuning.max_task_key_count = 4;
+  scenario.tuning.conversion_depth = 5;
+  return scenario;
+}
+
 double get_repeated_share(const SearchStatistics& statistics) {
   return static_cast<double>(statistics.positions_expanded) /
              static_cast<double>(get_large_job_puzzle().result.reachable_positions) -
@@ -217,6 +226,30 @@ TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
   const double repeated_share = get_repeated_share(job.verify_result(0));
   EXPECT_GT(repeated_share, 0);
   EXPECT_LT(repeated_share, 0.15);
+}
+
+TEST(ReplayTest, LostBandsAreRestoredFromTheCopyOfTheirSeed) {
+  RunningJob job(create_matrix_scenario(5), kLateDepth);
+  job.simulator.crash_node(4);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 1);
+  EXPECT_LT(get_repeated_share(statistics), 0.1);
+  EXPECT_GT(job.count_probes("engine.replay_seed"), 0);
+}
+
+TEST(ReplayTest, MatricesResumeFromSeedsAfterATotalPowerLoss) {
+  for (const std::size_t node_count : {1, 5}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_matrix_scenario(node_count);
+    scenario.tuning.solo_snapshot_interval = 2s;
+    scenario.tuning.max_trace_interval = 1;  // The seed's step then writes a trace entry.
+    RunningJob job(scenario, 60);
+    restart_all_nodes(job);
+    job.verify_result(0);
+    EXPECT_GT(job.count_probes("engine.replay_seed"), 0);
+    EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  }
 }
 
 TEST(ReplayTest, SnapshotWhoseSyncFailsDoesNotReplaceADurableOne) {

@@ -192,7 +192,8 @@ void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
     std::vector<EntryContent> contents = divide_content(entry.content, get_copy_part_size(node_));
     if (contents.empty()) contents.emplace_back();
     for (EntryContent& content : contents)
-      transfer.unsent_fragments.push_back({index, std::move(content)});
+      transfer.unsent_fragments.push_back(
+          {index, std::move(content), entry.header.is_compressible()});
     transfer.unsent_fragments.back().is_last = true;
   }
   transfer.unanswered_parts.push_back({environment_.clock->get_time(), {}});
@@ -278,7 +279,7 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
             wire::EntryFragment& encoded = *part->add_fragments();
             encoded.set_index(fragment.index);
             encoded.set_is_last(fragment.is_last);
-            auto [buffer, blocks] = encode_blocks(fragment.content);
+            auto [buffer, blocks] = encode_blocks(fragment.content, fragment.is_compressible);
             encoded.set_content(std::move(buffer));
             encoded.set_blocks(std::string(view_bytes(std::span(blocks))));
           }

@@ -44,6 +44,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   struct Fragment {
     std::uint32_t index = 0;
     EntryContent content;
+    bool is_compressible = false;
     bool is_last = false;
   };
   struct UnansweredPart {

@@ -54,7 +54,8 @@ void EntryWriter::write_next_part() {
   const bool is_last = unwritten_parts_.empty();
   submit_batch(
       [this, part, is_last] {
-        EncodedBlocks encoded = encode_blocks(std::exchange(*part, {}));
+        EncodedBlocks encoded =
+            encode_blocks(std::exchange(*part, {}), entry_.header.is_compressible());
         append_blocks(std::move(encoded.buffer), std::move(encoded.blocks));
         if (is_last) entry_.content.file->append_footer(entry_.header, entry_.content.blocks);
       },

@@ -1,6 +1,7 @@
 #include "engine/log/log_entry.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "engine/protocol/routed_run.h"
@@ -24,6 +25,7 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
   header.set_slot(slot);
   header.set_expanded_count(get_sum(state.counters(), kExpandedCounter));
   header.set_recovery_count(get_sum(state.counters(), kRecoveryCounter));
+  header.set_is_compressible(state.table_load() > 0);
   *header.mutable_covered() = encode_intervals(covered);
   if (kind == wire::ENTRY_KIND_SNAPSHOT && !state.is_replay()) {
     *header.mutable_state() = state;
@@ -55,22 +57,34 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
   }
 }
 
-EncodedBlocks encode_blocks(const EntryContent& content) {
+EncodedBlocks encode_blocks(const EntryContent& content, bool compresses) {
   // A lookup reads whole blocks, and each block has an index entry in memory.
   constexpr std::uint32_t kMinRunBlockSize = 32 << 10;
-  std::string buffer = SegmentFile::create_buffer();
-  std::vector<LogBlock> blocks;
-  visit_content(content, nullptr, [&](RunRole role, const Run& run) {
-    if (blocks.empty() || blocks.back().size >= kMinRunBlockSize) {
-      blocks.push_back({.bounds = {kMaxPrefix, 0}, .offset = buffer.size()});
-    }
-    append_routed_run(run, role, 0, kNextRoundTag, buffer);
-    LogBlock& block = blocks.back();
-    block.size = buffer.size() - block.offset;
-    block.bounds = {std::min(block.bounds.first, run.chunks.front().first_prefix),
-                    std::max(block.bounds.last, run.chunks.back().last_prefix)};
+  EncodedBlocks encoded{SegmentFile::create_buffer(), {}};
+  const auto append_block = [&](PrefixInterval bounds, std::string_view bytes) {
+    encoded.blocks.push_back({.bounds = bounds,
+                              .offset = encoded.buffer.size(),
+                              .size = static_cast<std::uint32_t>(bytes.size())});
+    encoded.buffer += bytes;
+  };
+  std::string routed_runs;
+  PrefixInterval bounds;
+  const auto finish_block = [&] {
+    if (compresses) compress_routed_runs(0, routed_runs);
+    append_block(bounds, routed_runs);
+    routed_runs.clear();
+  };
+  visit_content({content.runs}, nullptr, [&](RunRole role, const Run& run) {
+    if (routed_runs.empty()) bounds = {kMaxPrefix, 0};
+    bounds = {std::min(bounds.first, run.chunks.front().first_prefix),
+              std::max(bounds.last, run.chunks.back().last_prefix)};
+    append_routed_run(run, role, 0, kNextRoundTag, routed_runs);
+    if (routed_runs.size() >= kMinRunBlockSize) finish_block();
   });
-  return {std::move(buffer), std::move(blocks)};
+  if (!routed_runs.empty()) finish_block();
+  for (const LogBlock& block : content.blocks)
+    append_block(block.bounds, content.file->read_block(block));
+  return encoded;
 }
 
 std::uint64_t count_content_bytes(const EntryContent& content) {
@@ -94,7 +108,8 @@ std::vector<EntryContent> divide_content(const EntryContent& content, std::uint6
     return parts.back();
   };
   for (const bool outlives_step : {false, true}) {
-    for (const RunRole role : kRunRoles) {
+    // The private runs of a seed are its older depth.
+    for (const RunRole role : std::views::reverse(kRunRoles)) {
       if (get_next_role(role).has_value() != outlives_step) continue;
       for (const auto& run : content.runs[role])
         extend_part(run->get_byte_count()).runs[role].push_back(run);

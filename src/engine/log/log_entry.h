@@ -52,8 +52,8 @@ struct EncodedBlocks {
   std::vector<LogBlock> blocks;
 };
 
-// Blocks and throws like visit_content.
-EncodedBlocks encode_blocks(const EntryContent& content);
+// The blocks of `content` stay as they are. Blocks and throws like visit_content.
+EncodedBlocks encode_blocks(const EntryContent& content, bool compresses);
 
 std::uint64_t count_content_bytes(const EntryContent& content);
 

@@ -350,7 +350,7 @@ void SearchLog::remove_obsolete_entries() {
   remove_entries([&](const LogEntry& entry) {
     const std::uint64_t step = entry.header.step();
     if (is_output(entry))
-      return is_full_ && step < std::min(state_.checkpoint_step(), durable_age.second);
+      return is_full_ && step + 1 < std::min(state_.checkpoint_step(), durable_age.second);
     if (!is_snapshot(entry))
       return step < state_.first_trace_step() && is_in_history(entry.header, state_);
     if (is_protected(entry.header)) return false;

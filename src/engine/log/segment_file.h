@@ -15,7 +15,7 @@
 namespace neroli {
 
 // Also covers the run format.
-inline constexpr std::uint32_t kLogFormatVersion = 5;
+inline constexpr std::uint32_t kLogFormatVersion = 6;
 
 // The location of consecutive routed runs in a segment file.
 struct LogBlock {

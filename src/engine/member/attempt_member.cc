@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/log/seed_snapshot.h"
 #include "engine/member/member_join.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/round/single_task_rounds.h"
@@ -353,6 +354,7 @@ void AttemptMember::keep_snapshot() {
   if (state.saves_snapshot() && has_next_round(state) && table_->get_slot() < state.width()) {
     LogEntry saved = table_->create_snapshot().value();
     saved.header.set_is_checkpoint(state.pending_checkpoint_step() == state.step());
+    convert_to_seed(saved);
     log_.save_entry(std::move(saved));
   }
   std::optional<LogEntry> snapshot;

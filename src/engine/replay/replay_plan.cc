@@ -1,9 +1,11 @@
 #include "engine/replay/replay_plan.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "base/probe.h"
 #include "engine/algorithm/search_phase.h"
@@ -56,10 +58,12 @@ IntervalSet find_untraced_intervals(const ListedEntries& entries, std::size_t ho
   return complement_intervals(std::move(traced));
 }
 
-bool has_whole_checkpoint(const ListedEntries& entries) {
+bool has_whole_checkpoint(const ListedEntries& entries, const ListedEntries& seeds) {
   std::vector<PrefixInterval> covered;
-  for (const ListedEntry& entry : entries) {
-    if (entry.header->is_checkpoint()) append_intervals(covered, entry.covered);
+  for (const ListedEntries* list : {&entries, &seeds}) {
+    for (const ListedEntry& entry : *list) {
+      if (entry.header->is_checkpoint()) append_intervals(covered, entry.covered);
+    }
   }
   return complement_intervals(std::move(covered)).empty();
 }
@@ -85,15 +89,16 @@ class ReplayPlanner {
                                                : IntervalSet();
         if (!missing_input_.empty()) intervals = choose_outputs(intervals, planned);
         if (step + 1 == state_.step() && missing_input_ == IntervalSet(1) &&
-            intervals == missing_input_)
+            intervals == missing_input_ && later_seeds_.empty())
           return std::nullopt;
         result_.total_load += step_load_;
         if (result_.checkpoint_step == 0) result_.unprotected_load += step_load_;
       }
-      if (result_.checkpoint_step == 0 && has_whole_checkpoint(entries_))
+      if (result_.checkpoint_step == 0 && has_whole_checkpoint(entries_, seeds_))
         result_.checkpoint_step = step;
       if (trace_steps.contains(step)) plan_trace_handover(step, intervals);
-      missing_input_ = choose_snapshots(intervals, planned);
+      missing_input_ =
+          choose_snapshots(later_seeds_, choose_snapshots(entries_, intervals, planned), planned);
       if (!reads_input(find_step_span(state_, step).action())) missing_input_.clear();
       if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;
       *planned.mutable_intervals() = coder_.encode_next(intervals);
@@ -111,6 +116,10 @@ class ReplayPlanner {
     for (const ListedEntry& entry : entries_) load = std::max(load, entry.header->total_load());
     // The steps without any entry are mostly the first ones, in which the frontier grows.
     step_load_ = load > 0 ? load : step_load_ / 8 * 7;
+    const auto is_seed = [](const ListedEntry& entry) { return entry.header->is_seed(); };
+    later_seeds_ = std::exchange(seeds_, {});
+    std::ranges::copy_if(entries_, std::back_inserter(seeds_), is_seed);
+    std::erase_if(entries_, is_seed);
   }
 
   // The `executed` intervals get new trace entries, on members that stay.
@@ -165,9 +174,9 @@ class ReplayPlanner {
   }
 
   // Spreads the reading of copies over their holders.
-  Slot choose_copy_holder(const ListedEntry& copy) {
+  Slot choose_copy_holder(const ListedEntries& entries, const ListedEntry& copy) {
     Slot holder = copy.holder;
-    for (const ListedEntry& entry : entries_) {
+    for (const ListedEntry& entry : entries) {
       if (entry.header->kind() == wire::ENTRY_KIND_SNAPSHOT &&
           entry.attempt_id == copy.attempt_id && entry.header->slot() == copy.header->slot() &&
           copy_counts_[entry.holder] < copy_counts_[holder])
@@ -177,9 +186,10 @@ class ReplayPlanner {
     return holder;
   }
 
-  // Returns the part of `missing` that no snapshot has.
-  IntervalSet choose_snapshots(IntervalSet missing, wire::ReplayStep& planned) {
-    for (const auto& group : group_by_attempt(entries_, wire::ENTRY_KIND_SNAPSHOT)) {
+  // Returns the part of `missing` that no snapshot among `entries` has.
+  IntervalSet choose_snapshots(const ListedEntries& entries, IntervalSet missing,
+                               wire::ReplayStep& planned) {
+    for (const auto& group : group_by_attempt(entries, wire::ENTRY_KIND_SNAPSHOT)) {
       std::vector<PrefixInterval> provided;
       for (const ListedEntry* entry : group) {
         const IntervalSet used = intersect_intervals(entry->covered, missing);
@@ -188,8 +198,10 @@ class ReplayPlanner {
         wire::SnapshotSource& source = *planned.add_snapshots();
         source.set_attempt_id(entry->attempt_id);
         source.set_slot(entry->header->slot());
-        source.set_holder(entry->header->is_copy() ? choose_copy_holder(*entry) : entry->holder);
+        source.set_holder(entry->header->is_copy() ? choose_copy_holder(entries, *entry)
+                                                   : entry->holder);
         source.set_is_copy(entry->header->is_copy());
+        source.set_is_seed(entry->header->is_seed());
         *source.mutable_intervals() = IntervalDeltaCoder().encode_next(used);
         result_.plan.set_source_count(result_.plan.source_count() + 1);
       }
@@ -200,7 +212,9 @@ class ReplayPlanner {
 
   const wire::SearchState& state_;
   std::vector<ListingReader> readers_;
-  ListedEntries entries_;  // Of the current step.
+  ListedEntries entries_;  // Of the current step, without its seeds.
+  ListedEntries seeds_;
+  ListedEntries later_seeds_;  // Those of the step after it, which are input of the current step.
   std::uint64_t step_load_;
   IntervalSet missing_input_;        // Of the step after it.
   std::map<Slot, int> copy_counts_;  // By holder: those that it reads.

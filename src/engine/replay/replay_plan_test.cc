@@ -43,6 +43,14 @@ class ReplayPlanTest : public ::testing::Test {
     logs[slot].push_back(std::make_shared<LogEntry>(LogEntry{header}));
   }
 
+  void add_seed(Slot slot, std::uint64_t step, PrefixInterval range) {
+    add_entry(slot, wire::ENTRY_KIND_SNAPSHOT, step, range);
+    LogEntry seed = *logs[slot].back();
+    seed.header.set_is_seed(true);
+    seed.header.set_is_checkpoint(true);
+    logs[slot].back() = std::make_shared<LogEntry>(std::move(seed));
+  }
+
   void remove_entry(Slot slot, wire::EntryKind kind, std::uint64_t step) {
     std::erase_if(logs[slot], [&](const EntryPointer& entry) {
       return entry->header.kind() == kind && entry->header.step() == step;
@@ -92,6 +100,19 @@ TEST_F(ReplayPlanTest, StopsAtAnOlderSnapshot) {
   remove_entry(1, wire::ENTRY_KIND_SNAPSHOT, kOpenStep);
   add_entry(1, wire::ENTRY_KIND_SNAPSHOT, 2, kSlotRanges[1]);
   EXPECT_EQ(plan_intervals(), (ReplayedIntervals{{2, middle}}));
+}
+
+TEST_F(ReplayPlanTest, SeedIsAnInputOfTheStepBeforeIt) {
+  remove_entry(1, wire::ENTRY_KIND_SNAPSHOT, kOpenStep);
+  add_seed(1, 2, kSlotRanges[1]);
+  EXPECT_EQ(plan_intervals(), (ReplayedIntervals{{1, middle}, {2, middle}}));
+}
+
+TEST_F(ReplayPlanTest, SeedsAloneRestoreTheirStep) {
+  logs = {};
+  for (Slot slot = 0; slot < logs.size(); ++slot) add_seed(slot, kOpenStep, kSlotRanges[slot]);
+  EXPECT_EQ(plan_intervals(/*needs_trace=*/false), (ReplayedIntervals{{2, IntervalSet(1)}}));
+  EXPECT_EQ(create_plan(logs.size()).value().checkpoint_step, kOpenStep);
 }
 
 TEST_F(ReplayPlanTest, MissingOutputEntryAddsTheEarlierStepsOfItsMember) {

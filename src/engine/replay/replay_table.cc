@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/log/seed_snapshot.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
@@ -139,36 +140,36 @@ void ReplayTable::plan_load(RoundPlan& plan) {
   std::multimap<std::tuple<int, std::uint64_t, std::uint64_t>, EntryPointer> entries;
   for (const EntryPointer& entry : std::exchange(entries_, {})) {
     entries.insert(
-        {{entry->header.kind(), entry->header.step(), entry->header.attempt_id()}, entry});
+        {{entry->header.kind(), get_input_step(entry->header), entry->header.attempt_id()}, entry});
   }
   const auto take_source = [&](wire::EntryKind kind, std::size_t index, std::uint64_t attempt_id,
-                               const auto& is_source_slot) -> EntryPointer {
+                               const auto& is_source) -> EntryPointer {
     const auto [first, last] = entries.equal_range({kind, get_step(index).step(), attempt_id});
-    const auto found = std::find_if(first, last, [&](const auto& element) {
-      return is_source_slot(element.second->header.slot());
-    });
+    const auto found = std::find_if(
+        first, last, [&](const auto& element) { return is_source(element.second->header); });
     if (found == last) return nullptr;
     report_.set_source_count(report_.source_count() + 1);
     return found->second;
   };
   for (std::size_t index = 0; index < intervals_.size(); ++index) {
     for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
-      const auto is_source_slot = [&](Slot slot) {
-        return source.holder() == slot_ && source.slot() == slot;
+      const auto is_source = [&](const wire::EntryHeader& header) {
+        return source.holder() == slot_ && source.slot() == header.slot() &&
+               source.is_seed() == header.is_seed();
       };
       if (const auto entry =
-              take_source(wire::ENTRY_KIND_SNAPSHOT, index, source.attempt_id(), is_source_slot)) {
+              take_source(wire::ENTRY_KIND_SNAPSHOT, index, source.attempt_id(), is_source)) {
         load_snapshot(plan, index, source, entry);
       }
     }
     for (const wire::OutputSources& sources : get_step(index).outputs()) {
-      const auto is_source_slot = [&](Slot slot) {
-        const auto holder = sources.holders().find(slot);
-        return contains_slot(sources, slot) &&
+      const auto is_source = [&](const wire::EntryHeader& header) {
+        const auto holder = sources.holders().find(header.slot());
+        return contains_slot(sources, header.slot()) &&
                (holder == sources.holders().end() || holder->second == slot_);
       };
       if (const auto entry =
-              take_source(wire::ENTRY_KIND_OUTPUT, index, sources.attempt_id(), is_source_slot)) {
+              take_source(wire::ENTRY_KIND_OUTPUT, index, sources.attempt_id(), is_source)) {
         load_output(plan, index + 1, sources, entry);
       }
     }
@@ -179,6 +180,7 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
                                 const wire::SnapshotSource& source, const EntryPointer& entry) {
   const IntervalSet intervals = list_source_intervals(source);
   const bool stays = stays_with_holder(index, source);
+  if (source.is_seed()) record_probe("engine.replay_seed");
   if (!entry->content.file && intervals == decode_intervals(entry->header.covered())) {
     move_runs(entry->content.runs, (stays ? input_runs_ : loaded_runs_)[index]);
     return;

@@ -9,6 +9,7 @@
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/range_offers.h"
+#include "engine/log/seed_snapshot.h"
 #include "engine/protocol/round_summary.h"
 
 namespace neroli {
@@ -469,7 +470,7 @@ void MemberTable::plan_entries(RoundPlan& plan, const RunTable& runs) const {
   if (!layers.empty() && layers.rbegin()->step() == state_.step() &&
       slot_ < partition_plan_.input_width) {
     plan.trace_entry = {create_entry_header(wire::ENTRY_KIND_TRACE)};
-    plan.trace_entry->content.runs[kPreviousRole] = runs[kPreviousRole];
+    plan.trace_entry->content.runs[kPreviousRole] = list_previous_runs(state_, runs);
   }
   if (partition_plan_.grid.get_width() == 1 && !state_.is_replay()) return;
   wire::EntryHeader& header =

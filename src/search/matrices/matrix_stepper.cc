@@ -41,6 +41,7 @@ class MatrixStepper final : public DepthStepper {
     if (input.prepares_tables) prepare_tables(input);
     list_band_owners(*input.partition_map);
     Task task(input);
+    pass_on_older_depth(task);
     successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {
       // The scratch memory holds the visited matrix.
       write_successors(task, nullptr);
@@ -127,6 +128,17 @@ class MatrixStepper final : public DepthStepper {
   static void add_read_digests(RunRole role, std::span<const RecordView> records, Task& task) {
     for (const RecordView& record : records)
       task.output.read_digests[role] += compute_record_digest(record);
+  }
+
+  // The private records are the previous depth of bands whose candidates are already the complete
+  // depth. As parents, they would lead back to the older depth, which such a band lacks.
+  void pass_on_older_depth(Task& task) {
+    std::vector<RecordView>& records = records_[kPrivateRole];
+    task.output.read_digests[kPrivateRole] =
+        list_records(task.input.slices[kPrivateRole], task.input.intervals, records);
+    RecordWriter writer = task.create_writer(kOlderRole);
+    for (const auto& [prefix, payload] : records) writer.append_record(prefix, payload);
+    writer.finish_runs();
   }
 
   // Returns the next band that has any work, with its tables if they are cached.
