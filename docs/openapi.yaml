@@ -782,6 +782,24 @@ components:
               description: >-
                 The sorted labels whose removal alone leaves `optimal_moves` unchanged. Null
                 without a goal.
+            optimal_solution_count:
+              type: string
+              nullable: true
+              pattern: "^(0|[1-9][0-9]*)$"
+              description: >-
+                The number of shortest sequences of positions from the start to any goal. It and the
+                next two fields are null without a goal, and absent if a release before 0.5.0 has
+                stored the analysis.
+            optimal_first_moves:
+              type: array
+              nullable: true
+              items: {$ref: "#/components/schemas/Move"}
+              description: The first moves of those sequences.
+            first_move_notation:
+              type: array
+              nullable: true
+              items: {type: string}
+              description: The same moves in card notation.
         hardest_start:
           type: object
           description: Present if it was requested and the puzzle is solvable.

@@ -13,7 +13,11 @@ and give up their slots. The limit of 64 applies only to the jobs of packs.
 
 **Cost.** An analysis can run twice.
 
-**Tests.** `AnalysisTaskTest` and `SearchSlotTest`.
+**Since then.** A large analysis is a sequence of [ordinary searches](../analysis.md), which spill and give up their threads, so
+that fix and its admission phases are gone.
+
+**Tests.** `AnalysisTest.LargeAnalysesLeaveTheirThreadsToALaterJob`, `AdmissionFaultTest` and
+`SchedulerTest.LargeSearchesLeaveTheirThreadsToLaterJobs`.
 
 ## A queue of large jobs
 

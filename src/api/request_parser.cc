@@ -244,6 +244,10 @@ JobOptions parse_job_options(Parameters values) {
     reject_request(fmt::format("`method` bounded excludes `representation` {}; it stores positions",
                                get_representation_name(options.representation)));
   }
+  if (options.method == SearchMethod::kBounded && options.analyze) {
+    reject_request(
+        "`method=bounded` excludes `analyze`, whose component_id needs the whole search");
+  }
   if (options.solution_only && options.find_hardest_start) {
     reject_request("`solution_only` excludes `hardest_start`, which needs the whole search");
   }

@@ -20,10 +20,11 @@ class CorruptDataError : public std::runtime_error {
 
 // What a RepresentationError has exceeded. The values are those of wire::RepresentationFailure.
 enum class RepresentationLimit : std::uint8_t {
-  kPuzzle,       // No node can hold the puzzle in this representation.
-  kMemory,       // A node with more memory may.
-  kTableBudget,  // This node may, once other searches release their tables.
-  kTrace,        // The solution trace needs more retained depths.
+  kPuzzle,         // No node can hold the puzzle in this representation.
+  kMemory,         // A node with more memory may.
+  kTableBudget,    // This node may, once other searches release their tables.
+  kTrace,          // The solution trace needs more retained depths.
+  kSolutionCount,  // The optimal solutions have too many positions for this node's memory.
 };
 
 // A representation cannot hold a puzzle.

@@ -50,6 +50,8 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"duplicate_of", ""},  // No field of the job.
     {"submitted_at", "/submitted_at"},
     {"start", kStartBoardPointer},
+    {"optimal_solution_count", "/analysis/optimal_solution_count"},
+    {"optimal_first_moves", "/analysis/first_move_notation"},
 });
 
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
@@ -84,6 +86,9 @@ std::string format_notes(const Json& job, const std::string& original_name) {
                                 get_cell(job, "/hardest_start/optimal_moves"),
                                 board.empty() ? "a covered gate (see --json)" : board));
   }
+  if (get_cell(job, "/result/solvable") == "true")
+    add_note("optimal solutions: ", "/analysis/optimal_solution_count");
+  add_note("first moves: ", "/analysis/first_move_notation");
   add_note("removable: ", "/analysis/removable_pieces");
   if (!job.contains("analysis")) add_note("not moved by this solution: ", "/unmoved_pieces");
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");

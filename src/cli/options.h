@@ -52,6 +52,7 @@ struct Options {
   bool draws_start_only = false;
   ReadOptions read_options;
   GenerateOptions generate;
+  std::optional<std::uint32_t> max_hint_distance;
   OutputFormat output_format = OutputFormat::kText;
 
   std::string config_file;

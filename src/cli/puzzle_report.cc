@@ -144,12 +144,15 @@ std::string format_hardest_start(const Puzzle& puzzle, const HardestStart& harde
 std::string format_analysis(const Json& analysis) {
   std::string text =
       "\n" + format_field("Component ID", analysis.at("component_id").get<std::string>());
-  if (const Json& labels = analysis.at("removable_pieces"); labels.is_array()) {
-    text += format_field(
-        "Removable pieces",
-        labels.empty() ? "none"
-                       : fmt::to_string(fmt::join(labels.get<std::vector<std::string>>(), " ")));
-  }
+  const auto add_list = [&](std::string_view title, const char* key) {
+    if (!analysis.contains(key) || !analysis.at(key).is_array()) return;
+    const auto words = analysis.at(key).get<std::vector<std::string>>();
+    text += format_field(title, words.empty() ? "none" : fmt::to_string(fmt::join(words, " ")));
+  };
+  add_list("Removable pieces", "removable_pieces");
+  if (const Json count = analysis.value("optimal_solution_count", Json()); count.is_string())
+    text += format_field("Optimal solutions", count.get<std::string>());
+  add_list("Their first moves", "first_move_notation");
   return text;
 }
 

@@ -5,48 +5,44 @@
 #include <algorithm>
 #include <utility>
 
-#include "design/analysis/puzzle_analyzer.h"
+#include "design/analysis/puzzle_edit.h"
+#include "jobs/outcome_codec.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli {
-namespace {
-
-// The search must not run to its end for an analysis that will be refused.
-SearchRequest apply_analysis_limit(SearchRequest request) {
-  JobOptions& options = request.options;
-  if (options.analyze &&
-      (options.max_positions == 0 || options.max_positions > kMaxAnalysisPositions)) {
-    options.max_positions = kMaxAnalysisPositions;
-  }
-  return request;
-}
-
-}  // namespace
 
 RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
                        SearchRequest request, std::function<void()> handle_end)
-    : environment_(node.get_environment()),
+    : node_(node),
+      environment_(node.get_environment()),
       host_(host),
-      request_(apply_analysis_limit(std::move(request))),
+      exclusions_(exclusions),
+      request_(std::move(request)),
       handle_end_(std::move(handle_end)),
-      driver_(std::make_shared<JobDriver>(node, host, exclusions, request_,
-                                          std::bind_front(&RunningJob::handle_search_end, this))),
       forecaster_(environment_, request_, [this] { return get_search_progress(); }) {
+  create_driver(request_, std::nullopt);
   if (request_.options.max_seconds > 0) {
     time_limit_timer_ = environment_.clock->start_timer({}, [this] { enforce_time_limit(); });
   }
 }
 
-void RunningJob::start_job() {
-  request_.searched_outcome ? start_analysis() : driver_->start_job();
+void RunningJob::create_driver(SearchRequest request,
+                               std::optional<wire::AnalysisProgress> analysis) {
+  driver_ =
+      std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
+                                  std::move(analysis), std::bind_front(&RunningJob::end_job, this));
 }
 
+void RunningJob::start_job() { driver_->start_job(); }
+
 SearchProgress RunningJob::get_search_progress() const {
-  SearchProgress progress = driver_->get_progress();
-  if (analysis_ && progress.depth_histogram.empty()) {
-    progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
-    progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
-  }
-  if (analysis_ && analysis_->is_waiting()) progress.waiting_reason = kAdmissionReason;
+  SearchProgress current = driver_->get_progress();
+  if (!earlier_progress_) return current;
+  SearchProgress progress = *earlier_progress_;
+  progress.node_count = current.node_count;
+  progress.waiting_reason = std::move(current.waiting_reason);
+  progress.elapsed_seconds += current.elapsed_seconds;
+  progress.idle_seconds += current.idle_seconds;
   return progress;
 }
 
@@ -70,59 +66,36 @@ void RunningJob::enforce_time_limit() {
 
 SearchProgress RunningJob::get_progress() const {
   SearchProgress progress = forecaster_.get_progress();
-  if (analysis_) {
-    progress.node_count = 1;
+  if (earlier_progress_) {
     progress.estimated_positions = static_cast<double>(progress.positions_so_far);
     progress.estimated_remaining_seconds.reset();
   }
   return progress;
 }
 
-void RunningJob::handle_search_end(JobEnd outcome) {
-  SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
-  if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
-  request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
-  start_analysis();
-}
-
-void RunningJob::start_analysis() {
-  auto complete_job = [this](PuzzleAnalysis analysis) {
-    SearchOutcome analyzed = *request_.searched_outcome;
-    analyzed.analysis = std::move(analysis);
-    end_job(std::move(analyzed));
-  };
-  auto run_slice = [task_time = driver_->get_task_time(), &clock = *environment_.clock](
-                       const std::function<void()>& work) { task_time->run_task(clock, work); };
-  auto release_thread = [claim = request_.claim] {
-    claim->update_grant(
-        {claim->get_demand().phase, claim->get_demand().memory_bytes, 0, /*is_idle=*/true});
-  };
-  analysis_.emplace(
-      environment_, host_.get_admission_queue(), request_.rank, request_.canonical_puzzle,
-      request_.searched_outcome->result,
-      AnalysisTask::Callbacks{std::move(complete_job),
-                              std::bind_front(&RunningJob::handle_analysis_failure, this),
-                              std::move(release_thread), std::move(run_slice)});
-}
-
-// An analysis that still runs stays, because its successor would start it again.
-void RunningJob::hand_over_blocked_analysis() {
-  constexpr int kMinBlockedCheckCount = 5;
-  if (!analysis_) return;
-  const Duration running_time =
-      driver_->get_task_time()->get_totals(environment_.clock->get_time()).running_time;
-  if (std::exchange(checked_running_time_, running_time) != running_time) blocked_check_count_ = 0;
-  if (++blocked_check_count_ >= kMinBlockedCheckCount) hand_over_analysis();
-}
-
-// After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
-void RunningJob::handle_analysis_failure(const std::string& error) {
-  if (!analysis_->lacks_memory()) return end_job(error);
-  end_job(MemoryShortage{environment_.memory_accountant.get_capacity_bytes() + 1, error,
-                         request_.searched_outcome});
+void RunningJob::start_removal(wire::AnalysisProgress analysis) {
+  has_used_share_ = has_used_share();
+  SearchProgress& progress = earlier_progress_.emplace(get_search_progress());
+  if (const stored::Result& result = analysis.outcome().result();
+      result.reachable_positions() > 0) {
+    progress.depth_histogram.assign(result.depth_histogram().begin(),
+                                    result.depth_histogram().end());
+    progress.positions_so_far = result.reachable_positions();
+  }
+  SearchRequest request = request_;
+  request.canonical_puzzle = serialize_puzzle(
+      remove_piece(deserialize_puzzle(request_.canonical_puzzle), analysis.removals(0).label())
+          .value());
+  request.options = {.max_positions = request_.options.max_positions, .solution_only = true};
+  if (const auto& solution = analysis.outcome().result(); solution.has_solution())
+    host_.report_solution(request_.job_id, decode_solution(solution.solution()));
+  create_driver(std::move(request), std::move(analysis));
+  start_job();
 }
 
 void RunningJob::end_job(JobEnd outcome) {
+  if (auto* const analysis = std::get_if<wire::AnalysisProgress>(&outcome))
+    return start_removal(std::move(*analysis));
   SearchHost& host = host_;
   const std::string job_id = request_.job_id;
   auto* const searched = std::get_if<SearchOutcome>(&outcome);

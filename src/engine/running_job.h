@@ -5,13 +5,13 @@
 #include <optional>
 #include <string>
 
-#include "design/analysis/analysis_task.h"
 #include "design/forecast/job_forecaster.h"
 #include "engine/driver/job_driver.h"
 
 namespace neroli {
 
-// A job that this node drives: its search with a forecast, then the analysis if that is requested.
+// A job that this node drives: its search with a forecast, and then each large removal of its
+// analysis as a further search.
 class RunningJob {
  public:
   // `handle_end` runs just before the host learns the outcome, and may destroy this object.
@@ -21,33 +21,26 @@ class RunningJob {
   void start_job();
   [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
   [[nodiscard]] SearchProgress get_progress() const;
-  [[nodiscard]] bool is_analyzing_distributed_search() const {
-    return analysis_ && request_.searched_outcome->statistics.bytes_sent > 0;
-  }
-  // Precondition: the analysis has started.
-  void hand_over_analysis() {
-    host_.hand_over_job(request_.job_id, {}, request_.searched_outcome.get());
-  }
-  // Call it once a second while the disk hangs: a spill can then block every compute thread.
-  void hand_over_blocked_analysis();
+  [[nodiscard]] bool has_used_share() const { return has_used_share_ || driver_->has_used_share(); }
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
   void enforce_time_limit();
-  void handle_search_end(JobEnd outcome);
-  void start_analysis();
-  void handle_analysis_failure(const std::string& error);
+  void create_driver(SearchRequest request, std::optional<wire::AnalysisProgress> analysis);
+  void start_removal(wire::AnalysisProgress analysis);
   void end_job(JobEnd outcome);
 
+  SearchNode& node_;
   Environment& environment_;
   SearchHost& host_;
+  ExclusionList& exclusions_;
   SearchRequest request_;
   std::function<void()> handle_end_;
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
-  std::optional<AnalysisTask> analysis_;
-  Duration checked_running_time_{};  // At the last hand_over_blocked_analysis.
-  int blocked_check_count_ = 0;      // Its calls since that time has changed.
+  // During a removal: the counts of the job's own search, and the time of all earlier searches.
+  std::optional<SearchProgress> earlier_progress_;
+  bool has_used_share_ = false;  // By those.
   std::unique_ptr<Timer> time_limit_timer_;
 };
 

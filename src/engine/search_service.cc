@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -17,9 +16,6 @@ namespace {
 
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
 constexpr std::uint64_t kSweepsPerFileListing = 10;
-// An analysis that moves starts again, so a stopping node gives it most of its 60 s.
-constexpr Duration kMaxAnalysisWait = std::chrono::seconds(45);
-constexpr Duration kAnalysisHandoverInterval = std::chrono::seconds(1);
 // From the end of a search, a stopping node waits this long for the commit of its outcome.
 constexpr Duration kOutcomeCommitTimeout = std::chrono::seconds(3);
 
@@ -80,9 +76,6 @@ class NodeSearchService : public SearchService {
       reply.set_is_needed(state == DriverState::kHandedOver || handle_leave(job_id, node_id));
       return reply;
     });
-    node_.set_hang_handler([this] {
-      for (auto& [job_id, job] : jobs_) job.hand_over_blocked_analysis();
-    });
     node_.set_readiness_check([&host](NodeId node_id) { return host.is_node_ready(node_id); });
   }
 
@@ -98,7 +91,7 @@ class NodeSearchService : public SearchService {
           node_.has_just_disconnected(*lost_id) ? PeerFailure::kRefusal : PeerFailure::kSilence));
     }
     const auto erase_job = [this, job_id] {
-      if (jobs_.at(job_id).get_driver()->has_used_share()) add_commit_deadline(job_id);
+      if (jobs_.at(job_id).has_used_share()) add_commit_deadline(job_id);
       jobs_.erase(job_id);
     };
     jobs_.try_emplace(job_id, node_, host_, exclusions_, std::move(request), erase_job);
@@ -106,19 +99,16 @@ class NodeSearchService : public SearchService {
   }
 
   void stop_search(const std::string& job_id) override {
-    awaited_job_ids_.erase(job_id);
     if (const auto job = jobs_.extract(job_id)) job.mapped().get_driver()->stop_job();
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    schedule_analysis_handover(kMaxAnalysisWait);
     PlannedStop::DrivenJobs driven_jobs{
         .request_handover =
             [this](const std::string& job_id) {
               return handle_leave(job_id, node_.get_resources().node_id);
             },
         .find_driver_id = std::bind_front(&SearchHost::find_driver_id, &host_),
-        .has_pending_analysis = [this] { return has_pending_analysis(); },
         .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
     planned_stop_ =
         std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
@@ -163,29 +153,6 @@ class NodeSearchService : public SearchService {
     return job != jobs_.end() && job->second.get_driver()->handle_leave(node_id);
   }
 
-  // Each request goes to another successor.
-  void schedule_analysis_handover(Duration delay) {
-    analysis_handover_timer_ = node_.get_environment().clock->start_timer(delay, [this] {
-      for (auto& [job_id, job] : jobs_) {
-        if (job.is_analyzing_distributed_search()) job.hand_over_analysis();
-      }
-      schedule_analysis_handover(kAnalysisHandoverInterval);
-    });
-  }
-
-  // Without a majority, an analysis could neither store its result nor move.
-  bool has_pending_analysis() {
-    for (const auto& [job_id, job] : jobs_) {
-      if (job.is_analyzing_distributed_search()) awaited_job_ids_.insert(job_id);
-    }
-    std::erase_if(awaited_job_ids_, std::bind_front(&SearchHost::is_job_ended, &host_));
-    Environment& environment = node_.get_environment();
-    const std::size_t node_count = environment.get_node_count();
-    const std::size_t live_count = std::ranges::count_if(
-        host_.list_live_nodes(), [&](NodeId node_id) { return node_id < node_count; });
-    return !awaited_job_ids_.empty() && node_count > 1 && 2 * live_count > node_count;
-  }
-
   void add_commit_deadline(const std::string& job_id) {
     const TimePoint now = node_.get_environment().clock->get_time();
     std::erase_if(commit_deadlines_, [now](const auto& entry) { return entry.second <= now; });
@@ -205,10 +172,8 @@ class NodeSearchService : public SearchService {
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
   std::map<std::string, RunningJob> jobs_;
-  std::set<std::string> awaited_job_ids_;              // By a node that stops.
   std::map<std::string, TimePoint> commit_deadlines_;  // By recently ended large job.
   std::unique_ptr<PlannedStop> planned_stop_;
-  std::unique_ptr<Timer> analysis_handover_timer_;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace neroli {
 namespace {
 
 // Such a phase charges its memory itself, as it allocates.
-bool divides_capacity(JobPhase phase) { return phase >= JobPhase::kExclusiveAnalysis; }
+bool divides_capacity(JobPhase phase) { return phase == JobPhase::kTables; }
 
 bool passes_queue(JobPhase phase) {
   return phase >= JobPhase::kTinySearch && phase <= JobPhase::kHugeSearch;
@@ -39,11 +39,6 @@ AdmissionQueue::Budget AdmissionQueue::get_budget(JobPhase phase) const {
     case JobPhase::kHugeSearch:
       return {1, capacity_bytes / 32, /*min_claim_count=*/1, /*idle_pack_count=*/0,
               /*pauses_idle_claims=*/true};
-    case JobPhase::kAnalysis:
-      return {thread_count};
-    case JobPhase::kGrownAnalysis:
-      return {4 * thread_count};
-    case JobPhase::kExclusiveAnalysis:
     case JobPhase::kTables:
       return {};
     default:
@@ -102,15 +97,13 @@ AdmissionQueue::Verdict AdmissionQueue::divide_capacity(const AdmissionClaim& cl
   };
   for (const AdmissionClaim* due : due_claims)
     higher_bytes += due->rank_ < claim.rank_ ? due->demand_.memory_bytes : 0;
-  for (const Lane& lane : list_capacity_lanes()) {
-    for (AdmissionClaim* holder : lane.granted) {
-      if (holder->rank_ < claim.rank_) higher_bytes += holder->demand_.memory_bytes;
-      if (holder->rank_ <= claim.rank_) continue;
-      (holder->on_pause_ ? lower_bytes : pausing_bytes) += holder->demand_.memory_bytes;
-      if (holder->on_pause_ &&
-          (paused_claim == nullptr || get_pause_order(holder) > get_pause_order(paused_claim)))
-        paused_claim = holder;
-    }
+  for (AdmissionClaim* holder : get_lane(JobPhase::kTables).granted) {
+    if (holder->rank_ < claim.rank_) higher_bytes += holder->demand_.memory_bytes;
+    if (holder->rank_ <= claim.rank_) continue;
+    (holder->on_pause_ ? lower_bytes : pausing_bytes) += holder->demand_.memory_bytes;
+    if (holder->on_pause_ &&
+        (paused_claim == nullptr || get_pause_order(holder) > get_pause_order(paused_claim)))
+      paused_claim = holder;
   }
   const auto fits_beside = [&](std::uint64_t byte_count) {
     return byte_count == 0 || byte_count + claim.demand_.memory_bytes <=
@@ -192,7 +185,7 @@ bool AdmissionClaim::acquire_grant(const PhaseDemand& demand, Handler on_grant, 
   const auto has_earlier_claim = [this](const AdmissionQueue::Lane& lane) {
     return !lane.waiting.empty() && (*lane.waiting.begin())->rank_ < rank_;
   };
-  if (queue && std::ranges::none_of(queue->list_capacity_lanes(), has_earlier_claim) &&
+  if (queue && !has_earlier_claim(queue->get_lane(JobPhase::kTables)) &&
       queue->evaluate_claim(*this, {}).is_granted) {
     on_pause_ = std::move(on_pause);
     set_state(State::kGranted, demand);

@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 #include <set>
-#include <span>
 
 #include "jobs/job_rank.h"
 #include "runtime/environment.h"
@@ -23,11 +22,9 @@ enum class JobPhase : std::uint8_t {
   kMediumSearch,
   kLargeSearch,
   kHugeSearch,
-  // The remaining phases divide the node's whole capacity by rank.
-  kExclusiveAnalysis,  // It has lacked memory beside other work.
-  kAnalysis,
-  kGrownAnalysis,  // It has started as a small one, and probably ends soon.
-  kTables,         // A member runs tasks, and keeps its tables from being evicted.
+  // A member runs tasks, and keeps its tables from being evicted. It divides the node's whole
+  // capacity by rank.
+  kTables,
 };
 
 // Returns the phase in which a job of so many estimated positions can pass the queue.
@@ -59,7 +56,7 @@ class AdmissionClaim {
   // memory as soon as it can.
   void request_grant(const PhaseDemand& demand, Handler on_grant, Handler on_pause = nullptr);
   // The same, but returns true instead of running `on_grant` if no other claim is affected.
-  // Precondition: the phase divides the capacity.
+  // Precondition: the phase is kTables.
   bool acquire_grant(const PhaseDemand& demand, Handler on_grant, Handler on_pause = nullptr);
   // Changes the demand of a grant without waiting. Does nothing unless the claim is granted.
   void update_grant(const PhaseDemand& demand, Handler on_pause = nullptr);
@@ -86,7 +83,7 @@ class AdmissionClaim {
 
 // Decides which phases of which jobs run on one node. Within each phase it grants by rank, and the
 // threads of a lower SchedulingClass do not count. It pauses idle claims, and those of a lower rank
-// in the phases that divide the capacity. Must be owned by a std::shared_ptr. Not thread-safe.
+// in kTables. Must be owned by a std::shared_ptr. Not thread-safe.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  public:
   // `after_pass` runs whenever the queue has granted all that it can.
@@ -128,9 +125,6 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
 
   [[nodiscard]] const Lane& get_lane(JobPhase phase) const {
     return lanes_.at(static_cast<std::size_t>(phase));
-  }
-  [[nodiscard]] std::span<const Lane> list_capacity_lanes() const {
-    return std::span(lanes_).subspan(static_cast<std::size_t>(JobPhase::kExclusiveAnalysis));
   }
   [[nodiscard]] Budget get_budget(JobPhase phase) const;
   [[nodiscard]] Verdict evaluate_claim(const AdmissionClaim& claim,

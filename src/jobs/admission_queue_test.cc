@@ -101,8 +101,8 @@ TEST_F(AdmissionQueueTest, ExclusiveClaimWaitsForAHigherRankAndPausesALowerOne) 
   add_claim(1, {kTables, 1});
   add_claim(3, {kTables, 1});
   take_grants();
-  add_claim(2, {kExclusiveAnalysis, kCapacityBytes});
-  add_claim(4, {kAnalysis, 1});
+  add_claim(2, {kTables, kCapacityBytes});
+  add_claim(4, {kTables, 1});
   EXPECT_THAT(take_grants(), ElementsAre(4));
   EXPECT_THAT(paused_jobs, IsEmpty());
   claims.erase(1);
@@ -116,11 +116,11 @@ TEST_F(AdmissionQueueTest, ExclusiveClaimWaitsForAHigherRankAndPausesALowerOne) 
 }
 
 TEST_F(AdmissionQueueTest, PausedClaimIsNotGrantedBeforeTheOneThatHasPausedIt) {
-  add_claim(2, {kExclusiveAnalysis, kCapacityBytes});
+  add_claim(2, {kTables, kCapacityBytes});
   take_grants();
   add_claim(1, {kTables, 1});
   EXPECT_THAT(take_grants(), IsEmpty());
-  add_claim(2, {kExclusiveAnalysis, kCapacityBytes});
+  add_claim(2, {kTables, kCapacityBytes});
   EXPECT_THAT(take_grants(), ElementsAre(1));
 }
 
@@ -136,9 +136,9 @@ TEST_F(AdmissionQueueTest, PausesOnlyAsManyTablesAsNeeded) {
 
 TEST_F(AdmissionQueueTest, AcquisitionDoesNotOvertakeAWaitingClaim) {
   AdmissionClaim claim(*queue, {{}, 2});
-  EXPECT_TRUE(claim.acquire_grant({kAnalysis, 1}, [] {}));
-  add_claim(1, {kAnalysis, 1});
-  EXPECT_FALSE(claim.acquire_grant({kAnalysis, 1}, [] {}));
+  EXPECT_TRUE(claim.acquire_grant({kTables, 1}, [] {}));
+  add_claim(1, {kTables, 1});
+  EXPECT_FALSE(claim.acquire_grant({kTables, 1}, [] {}));
   EXPECT_THAT(take_grants(), ElementsAre(1));
 }
 

@@ -257,8 +257,14 @@ bool are_equal_puzzles(const std::string& first, const std::string& second) {
 }
 
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second) {
-  const SearchOutcome first_outcome = decode_outcome(first);
-  const SearchOutcome second_outcome = decode_outcome(second);
+  SearchOutcome first_outcome = decode_outcome(first);
+  SearchOutcome second_outcome = decode_outcome(second);
+  // The analysis of an earlier release agrees with one that has more fields.
+  if (first.analysis().has_optimal_solutions() != second.analysis().has_optimal_solutions()) {
+    for (SearchOutcome* outcome : {&first_outcome, &second_outcome}) {
+      if (outcome->analysis) outcome->analysis->optimal_solutions.reset();
+    }
+  }
   return first_outcome.result == second_outcome.result &&
          first_outcome.hardest_start == second_outcome.hardest_start &&
          first_outcome.analysis == second_outcome.analysis;

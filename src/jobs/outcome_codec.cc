@@ -139,6 +139,17 @@ std::vector<Move> decode_solution(std::string_view solution, std::size_t expecte
   return moves;
 }
 
+stored::OptimalSolutions encode_optimal_solutions(const OptimalSolutions& solutions) {
+  stored::OptimalSolutions encoded;
+  encoded.set_count(solutions.count);
+  encoded.set_first_moves(encode_solution(solutions.first_moves));
+  return encoded;
+}
+
+OptimalSolutions decode_optimal_solutions(const stored::OptimalSolutions& encoded) {
+  return {encoded.count(), decode_solution(encoded.first_moves())};
+}
+
 void encode_result(const PuzzleResult& result, stored::Result& encoded) {
   encoded.set_reachable_positions(result.reachable_positions);
   encoded.set_goal_positions(result.goal_positions);
@@ -173,6 +184,9 @@ SearchOutcome decode_outcome(const stored::Outcome& encoded) {
   if (encoded.has_analysis()) {
     const auto& labels = encoded.analysis().removable_pieces();
     outcome.analysis = {encoded.analysis().component_id(), {labels.begin(), labels.end()}};
+    if (encoded.analysis().has_optimal_solutions())
+      outcome.analysis->optimal_solutions =
+          decode_optimal_solutions(encoded.analysis().optimal_solutions());
   }
   return outcome;
 }
@@ -238,6 +252,10 @@ stored::Outcome encode_outcome(const SearchOutcome& outcome) {
     encoded.mutable_analysis()->set_component_id(analysis->component_id);
     encoded.mutable_analysis()->mutable_removable_pieces()->Add(analysis->removable_pieces.begin(),
                                                                 analysis->removable_pieces.end());
+    if (analysis->optimal_solutions) {
+      *encoded.mutable_analysis()->mutable_optimal_solutions() =
+          encode_optimal_solutions(*analysis->optimal_solutions);
+    }
   }
   return encoded;
 }

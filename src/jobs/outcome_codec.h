@@ -18,6 +18,9 @@ void append_move(const stored::Move& move, std::string& solution);
 // if `solution` is malformed.
 bool visit_moves(std::string_view solution, const std::function<void(stored::Move&)>& on_move);
 
+stored::OptimalSolutions encode_optimal_solutions(const OptimalSolutions& solutions);
+OptimalSolutions decode_optimal_solutions(const stored::OptimalSolutions& encoded);
+
 void encode_result(const PuzzleResult& result, stored::Result& encoded);
 PuzzleResult decode_result(const stored::Result& encoded);
 

@@ -12,6 +12,7 @@
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/diagnostic.h"
+#include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "puzzle/rule_keys.h"
 #include "reference/verifier.h"
@@ -60,6 +61,19 @@ void validate_distances(const PuzzleResult& result, const std::vector<std::uint6
                     "distance_histogram of hardest_start contradicts the result");
 }
 
+void validate_optimal_solutions(const Puzzle& puzzle, const PuzzleResult& result,
+                                const OptimalSolutions& solutions) {
+  const std::string& count = solutions.count;
+  const bool is_positive = !count.empty() && count[0] != '0' &&
+                           count.find_first_not_of("0123456789") == std::string::npos;
+  require_condition(result.solution ? is_positive : count == "0",
+                    "optimal_solution_count is not a decimal number that agrees with solvable");
+  require_condition(
+      result.optimal_moves > 0U ? !solutions.first_moves.empty() : solutions.first_moves.empty(),
+      "optimal_first_moves must be empty if and only if the solution has no move");
+  for (const Move& move : solutions.first_moves) replay_moves(puzzle, {&move, 1});
+}
+
 void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
                       const SearchOutcome& outcome) {
   const PuzzleResult& result = outcome.result;
@@ -74,6 +88,8 @@ void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
   if (outcome.hardest_start) validate_distances(result, outcome.hardest_start->distance_histogram);
   require_condition(outcome.analysis.has_value() == options.analyze,
                     "analysis must be present if and only if it is requested");
+  if (outcome.analysis && outcome.analysis->optimal_solutions)
+    validate_optimal_solutions(puzzle, result, *outcome.analysis->optimal_solutions);
 }
 
 void validate_best_known_solution(const Puzzle& puzzle, const SearchProgress& progress) {

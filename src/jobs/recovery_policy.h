@@ -30,7 +30,7 @@ struct NodeCondition {
 struct RecoverySituation {
   std::vector<NodeCondition> nodes;  // By node ID. Workers cannot drive, and are omitted.
   NodeId driver_id = 0;
-  std::uint64_t min_capacity_bytes = 0;  // For the job's tables or analysis.
+  std::uint64_t min_capacity_bytes = 0;  // For the job's tables or solution count.
   std::string memory_error = {};         // If no node has that much.
   // If set, the job can continue with less memory, and waits at most this long for a larger node.
   std::optional<Duration> fallback_delay = std::nullopt;

@@ -23,8 +23,6 @@ struct SearchRequest {
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
-  // Not null if the previous driver has finished the search, so that only the analysis remains.
-  std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
   JobRank rank{};
   // The grant under which the job has started. The host releases it when the search ends.
   std::shared_ptr<AdmissionClaim> claim = nullptr;
@@ -47,9 +45,8 @@ using ShareHandler = std::function<void(MachineShare)>;
 
 // Why a job cannot continue on its driver.
 struct MemoryShortage {
-  std::uint64_t min_capacity_bytes = 0;                             // A lower bound.
-  std::string error;                                                // If no node has that much.
-  std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;  // If only the analysis remains.
+  std::uint64_t min_capacity_bytes = 0;  // A lower bound.
+  std::string error;                     // If no node has that much.
 };
 
 // The state of a job on the node that its record names.
@@ -94,10 +91,8 @@ class SearchHost : public MemberHost {
                              ShareHandler on_share) = 0;
   virtual void release_share(const std::string& job_id) = 0;
   // Asks one of `successor_ids`, or any ready node if that is empty, to drive the job in place of
-  // this node. It analyzes `outcome`, or resumes the search if that is null. The request may have
-  // no effect.
-  virtual void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
-                             const SearchOutcome* outcome) = 0;
+  // this node. The request may have no effect.
+  virtual void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these three ends each search that is not stopped.

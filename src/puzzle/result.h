@@ -45,12 +45,20 @@ struct HardestStart {
   bool operator==(const HardestStart&) const = default;
 };
 
+// The shortest sequences of positions from the start to any goal position.
+struct OptimalSolutions {
+  std::string count = "0";             // Decimal, of any length.
+  std::vector<Move> first_moves = {};  // In ascending order of the Positions that they lead to.
+  bool operator==(const OptimalSolutions&) const = default;
+};
+
 // What a designer needs to know about a puzzle before it enters a pack.
 struct PuzzleAnalysis {
   // Equal for starts of one component, whatever their labels, and for mirror images.
   std::uint64_t component_id = 0;
   // The sorted labels whose removal alone leaves optimal_moves unchanged. Empty without a goal.
   std::vector<std::string> removable_pieces;
+  std::optional<OptimalSolutions> optimal_solutions = std::nullopt;  // Absent before release 0.5.0.
   bool operator==(const PuzzleAnalysis&) const = default;
 };
 

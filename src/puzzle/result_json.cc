@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
+#include "puzzle/solution.h"
 
 namespace neroli {
 namespace {
@@ -125,8 +126,20 @@ HardestStart decode_hardest_start(const Json& object) {
 }
 
 Json encode_analysis(const Puzzle& puzzle, const PuzzleAnalysis& analysis) {
-  return {{"component_id", fmt::format("{:016x}", analysis.component_id)},
-          {"removable_pieces", puzzle.goals.empty() ? Json() : Json(analysis.removable_pieces)}};
+  const auto omit_without_goal = [&](const Json& value) {
+    return puzzle.goals.empty() ? Json() : value;
+  };
+  Json object{{"component_id", fmt::format("{:016x}", analysis.component_id)},
+              {"removable_pieces", omit_without_goal(analysis.removable_pieces)}};
+  if (const std::optional<OptimalSolutions>& solutions = analysis.optimal_solutions) {
+    object["optimal_solution_count"] = omit_without_goal(solutions->count);
+    object["optimal_first_moves"] = omit_without_goal(encode_moves(solutions->first_moves));
+    Json notation = Json::array();
+    for (const Move& move : solutions->first_moves)
+      notation.push_back(format_card_move(puzzle, move));
+    object["first_move_notation"] = omit_without_goal(notation);
+  }
+  return object;
 }
 
 Json encode_estimated_count(std::optional<double> count) {

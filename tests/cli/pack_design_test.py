@@ -60,6 +60,17 @@ class PackDesignTest(CommandTest):
         self.assertRegex(table, r"second .* slide +duplicate of first")
         self.assertRegex(table, r"spare .* removable: C")
 
+    def test_shows_the_optimal_solutions(self):
+        (job,) = self.run_json("solve", HUARONG_DAO, "--analyze", "--threads", 2)
+        self.assertEqual(job["analysis"]["optimal_solution_count"], "256")
+        self.assertIn(job["result"]["solution"][0], job["analysis"]["optimal_first_moves"])
+        notation = " ".join(job["analysis"]["first_move_notation"])
+        report = self.run_neroli("solve", HUARONG_DAO, "--analyze", "--threads", 2).stdout
+        self.assertRegex(report, rf"Optimal solutions +256\nTheir first moves +{notation}\n")
+        (row,) = self.solve_to_rows(HUARONG_DAO, "--analyze")
+        self.assertEqual(row["optimal_solution_count"], "256")
+        self.assertEqual(row["optimal_first_moves"], notation)
+
     def test_hardest_start_in_a_table_is_a_valid_puzzle(self):
         row = self.solve_to_rows(self.write_file("lots.csv", LOTS), "--hardest-start")[0]
         self.assertEqual(row["metric"], "slide")
@@ -152,6 +163,17 @@ class PackDesignTest(CommandTest):
                 self.assertEqual(next_move is None, moves_left == 0)
                 if next_move:
                     cells = apply_card_move(cells, column_count, next_move)
+
+    def test_hints_within_a_distance_are_rows_of_the_whole_table(self):
+        def list_rows(*options):
+            self.run_neroli("hints", HUARONG_DAO, *options, "-o", "hints.sqlite")
+            with closing(sqlite3.connect(self.directory / "hints.sqlite")) as database:
+                return set(database.execute("SELECT board, moves_left FROM hints"))
+
+        optimal_rows, nearby_rows = list_rows("--within", 0), list_rows("--within", 2)
+        self.assertEqual({moves_left for _, moves_left in optimal_rows}, set(range(82)))
+        self.assertLess(optimal_rows, nearby_rows)
+        self.assertLess(nearby_rows, list_rows())
 
     def test_refused_hints_keep_the_previous_file(self):
         output = self.write_file("hints.sqlite", LOTS)

@@ -384,14 +384,29 @@ TEST(ResultReuseTest, ReusesAResultWithMoreFieldsWithoutThem) {
   TestCluster cluster(1);
   const JobOptions options{.find_hardest_start = true, .analyze = true};
   const Job source = get_value(cluster.submit_jobs(0, {{"", "held", "", options}})).at(0);
-  cluster.get_host(0).complete_search(
-      source.id, {compute_scripted_result("held"), HardestStart{}, {}, PuzzleAnalysis{}});
+  cluster.get_host(0).complete_search(source.id, {compute_scripted_result("held"),
+                                                  HardestStart{},
+                                                  {},
+                                                  PuzzleAnalysis{0, {}, OptimalSolutions{}}});
   cluster.simulator.run_for(1s);
   const Job job = get_value(cluster.submit_jobs(0, {{"", "held", "", {.analyze = true}}})).at(0);
   EXPECT_EQ(job.reused_job_id, source.id);
   EXPECT_TRUE(job.outcome.value().analysis);
   EXPECT_FALSE(job.outcome->hardest_start);
   EXPECT_FALSE(cluster.submit_job(0, "held").outcome.value().analysis);
+}
+
+TEST(ResultReuseTest, ReusesAnAnalysisWithoutASolutionCountOnlyForOtherFields) {
+  TestCluster cluster(1);
+  const JobSubmission submission{"", "held", "", {.analyze = true}};
+  const Job source = get_value(cluster.submit_jobs(0, {submission})).at(0);
+  cluster.get_host(0).complete_search(
+      source.id, {compute_scripted_result("held"), {}, {}, PuzzleAnalysis{7, {}}});
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(get_value(cluster.get_job(0, source.id)).outcome.value().analysis,
+            (PuzzleAnalysis{7, {}}));
+  EXPECT_EQ(cluster.submit_job(0, "held").reused_job_id, source.id);
+  EXPECT_EQ(get_value(cluster.submit_jobs(0, {submission})).at(0).reused_job_id, "");
 }
 
 TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {

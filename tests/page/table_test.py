@@ -56,8 +56,11 @@ class TableTest(PageTest):
         self.browser.wait_for_text("#table-summary", "3 of 3 complete, 1 duplicate")
         self.assertEqual(self.get_column("Duplicate of"), ["", "Untitled:1", ""])
         self.assertEqual(self.get_column("Removable")[2], "B")
+        self.assertEqual(self.get_column("Solutions")[2], "1")
+        self.assertEqual(self.get_column("First moves")[2], "AR4")
         self.browser.click_element("#table-rows tr:last-child a")
         self.browser.wait_for_text("#job-details", "Removable pieces, each by itself\nB")
+        self.browser.wait_for_text("#job-details", "Optimal solutions\n1\nTheir first moves\nAR4")
 
     def test_job_list_is_searched_filtered_and_sorted(self):
         browser = self.browser

@@ -8,8 +8,8 @@
 #include <numeric>
 
 #include "puzzle/canonical_form.h"
-#include "puzzle/formats/test_helpers.h"
 #include "search/matrices/matrix_choice.h"
+#include "tests/simulation/analysis_check.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -23,7 +23,6 @@ class AdmissionFaultTest : public testing::TestWithParam<int> {
   struct SubmittedJob {
     std::string id;
     JobOptions options;
-    bool is_oversized = false;
     bool is_cancelled = false;
   };
 
@@ -41,23 +40,21 @@ class AdmissionFaultTest : public testing::TestWithParam<int> {
       scenario.memory_capacities[node_id] =
           random_.draw_integer(max_capacity_bytes * 7 / 10, max_capacity_bytes);
     }
+    scenario.tuning.max_local_removal_positions = 0;
     return scenario;
   }
 
-  // The analysis lacks memory, and so claims the node's whole capacity.
-  void submit_oversized_job(NodeId node_id, JobPriority priority) {
-    puzzle_.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
-        "start": ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"],
-        "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
+  void submit_analysis(NodeId node_id, JobPriority priority) {
+    puzzle_ = get_analyzed_puzzle();
     const JobOptions options{.force = true, .analyze = true};
-    jobs_.push_back({job_.submit_job(node_id, options, priority), options, /*is_oversized=*/true});
+    jobs_.push_back({job_.submit_job(node_id, options, priority), options});
     puzzle_ = get_large_job_puzzle();
   }
 
   void submit_random_job(NodeId node_id) {
     const auto priority =
         static_cast<JobPriority>(static_cast<int>(random_.draw_integer(0, 2)) - 1);
-    if (random_.draw_boolean(0.1)) return submit_oversized_job(node_id, priority);
+    if (random_.draw_boolean(0.1)) return submit_analysis(node_id, priority);
     JobOptions options{.force = true};
     if (random_.draw_boolean(0.4)) options.representation = RepresentationKind::kMatrices;
     options.solution_only = random_.draw_boolean(0.2);
@@ -130,11 +127,11 @@ class AdmissionFaultTest : public testing::TestWithParam<int> {
       simulator_.run_for(1s);
     }
     if (submitted.is_cancelled && ended.state == JobState::kCancelled) return;
-    if (submitted.is_oversized) {
-      EXPECT_THAT(ended.error, testing::HasSubstr("raise --memory"));
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    if (submitted.options.analyze) {
+      EXPECT_EQ(ended.outcome->analysis, get_expected_analysis());
       return;
     }
-    ASSERT_TRUE(ended.outcome) << ended.error;
     const auto& result = ended.outcome->result;
     const SearchStatistics& statistics = ended.outcome->statistics;
     EXPECT_EQ(result.solution, puzzle_.result.solution);
@@ -167,9 +164,9 @@ TEST_P(AdmissionFaultTest, EndsEveryJobExactlyAndReleasesEveryClaim) {
     for (std::uint64_t count = has_faults_ ? random_.draw_integer(1, 3) : 0; count > 0; --count)
       ASSERT_NO_FATAL_FAILURE(inject_random_fault(random_.draw_integer(0, node_count_ - 1)));
   }
-  // Any leaked claim of a member or an analysis would block these.
+  // Any leaked claim of a member would block these.
   for (NodeId node_id = 0; node_id < node_count_; ++node_id)
-    submit_oversized_job(node_id, JobPriority::kLow);
+    submit_analysis(node_id, JobPriority::kLow);
   for (const SubmittedJob& submitted : jobs_) ASSERT_NO_FATAL_FAILURE(verify_job(submitted));
 }
 

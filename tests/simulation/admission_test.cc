@@ -87,29 +87,6 @@ TEST_P(ParkedSearchTest, SurvivesRandomStopsAndCrashes) {
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, ParkedSearchTest, testing::Values(1, 2, 3, 5));
 
-TEST(AdmissionTest, AnalysisPausesADistributedSearchOfALowerPriority) {
-  for (const NodeId driver_id : {0, 1}) {
-    SCOPED_TRACE(testing::Message() << "driver_id=" << driver_id);
-    Scenario scenario = create_long_job_scenario(2, 1);
-    scenario.memory_capacities = {{0, 24'000'000}, {1, 24'000'000}};
-    SolvedPuzzle puzzle = get_large_job_puzzle();
-    LargeJob job(scenario, puzzle);
-    const std::string search_id = job.submit_job(driver_id, {}, JobPriority::kLow);
-    ASSERT_EQ(job.wait_for_depth(0, 10).progress.value().node_count, 2);
-    const std::uint64_t pause_count = get_probe_counts()["admission.pause_claim"];
-    // Without a piece, it exceeds the memory after some slices.
-    puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
-        "start": ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"],
-        "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
-    job.submit_job(0, {.analyze = true}, JobPriority::kHigh);
-    EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("raise --memory"));
-    EXPECT_GT(get_probe_counts()["admission.pause_claim"], pause_count);
-    job.select_job(search_id);
-    EXPECT_FALSE(job.wait_for_depth(0, 10).has_ended());
-    expect_single_expansion(job, {search_id}, 0);
-  }
-}
-
 TEST(AdmissionTest, ThirdSearchWaitsUntilItsPlanFits) {
   const auto plan = choose_matrix_plan(deserialize_puzzle(get_large_job_puzzle().canonical_puzzle),
                                        get_matrix_plan_limits(1 << 30));

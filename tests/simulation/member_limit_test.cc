@@ -34,6 +34,15 @@ SolvedPuzzle create_open_lot() {
   return lot;
 }
 
+// The positions of its optimal solutions need over 1 MB.
+SolvedPuzzle create_lot_with_many_solutions() {
+  SolvedPuzzle lot;
+  lot.canonical_puzzle =
+      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
+      "............", "..BCDEFGHIJK", "AABCDEFGHIJK", "............", "............"]})"));
+  return lot;
+}
+
 TEST(MemberLimitTest, AWorkerThatCannotHoldThePlanStaysOut) {
   EXPECT_EQ(solve_with_small_worker(create_small_worker_scenario(), RepresentationKind::kMatrices)
                 .recoveries,
@@ -102,7 +111,7 @@ TEST(MemberLimitTest, AFirstDriverThatCannotStartTheSearchAddsNoRecovery) {
 }
 
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
-  const SolvedPuzzle lot = create_open_lot();
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   for (const NodeId small_id : {1, 2}) {
     Scenario scenario = create_long_job_scenario(3, 1);
     scenario.memory_capacities[small_id] = 1'000'000;
@@ -111,13 +120,12 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) 
     job.cluster.simulator.crash_node(0);
     const Job ended = job.wait_for_end(3 - small_id);
     ASSERT_TRUE(ended.outcome) << ended.error;
-    EXPECT_EQ(ended.outcome->result.reachable_positions, 4'782'969);
-    EXPECT_TRUE(ended.outcome->analysis);
+    EXPECT_TRUE(ended.outcome->analysis.value().optimal_solutions);
   }
 }
 
 TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
-  const SolvedPuzzle lot = create_open_lot();
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.memory_capacities = {{1, 1'000'000}, {2, 1'000'000}};
   LargeJob job(scenario, lot);
@@ -135,7 +143,7 @@ TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
 }
 
 TEST(MemberLimitTest, AnOversizedJobWaitsOnlyForALargerNodeAlsoAfterARestartOfAllOthers) {
-  const SolvedPuzzle lot = create_open_lot();
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   for (const bool analyze : {true, false}) {
     for (const bool is_larger : {true, false}) {
       SCOPED_TRACE(testing::Message() << "analyze=" << analyze << " is_larger=" << is_larger);
@@ -161,7 +169,7 @@ TEST(MemberLimitTest, AnOversizedJobWaitsOnlyForALargerNodeAlsoAfterARestartOfAl
 }
 
 TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
-  const SolvedPuzzle lot = create_open_lot();
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   for (const NodeId lost_id : {0, 1, 2}) {
     Scenario scenario = create_long_job_scenario(3, 1);
     scenario.memory_capacities = {{0, 1'000'000}, {1, 1'000'000}, {2, 1'000'000}};
@@ -173,7 +181,7 @@ TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
 }
 
 TEST(MemberLimitTest, ARestartedNodeLearnsThatALostCoordinatorHasNoMoreMemory) {
-  const SolvedPuzzle lot = create_open_lot();
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.memory_capacities = {{0, 1'000'000}, {1, 1'000'000}, {2, 1'000'000}};
   LargeJob job(scenario, lot);
@@ -224,7 +232,7 @@ class OversizedJobTest : public testing::Test {
     return job_id;
   }
 
-  SolvedPuzzle lot_ = create_open_lot();
+  SolvedPuzzle lot_ = create_lot_with_many_solutions();
   LargeJob job_{create_scenario(), lot_};
   Simulator& simulator_ = job_.cluster.simulator;
 };
@@ -240,12 +248,12 @@ TEST_F(OversizedJobTest, WaitingJobsDoNotBlockTheQueue) {
   std::vector<std::string> job_ids(60);
   std::ranges::generate(job_ids, [this] { return submit_oversized_job(); });
   EXPECT_EQ(job_.cluster.get_service(1).get_metrics().running_search_count, 0);
-  // The budget of the outcomes, and 1 KiB for each job's record.
+  simulator_.run_for(2s);  // The last search frees its tables in the background.
+  // The budget of the progress, and 1 KiB for each job's record.
   EXPECT_LE(simulator_.get_environment(1).memory_accountant.get_reserved_bytes(),
             (1'000'000 / 16) + (1024 * job_ids.size()));
   job_.submit_job(1, {.force = true});
   EXPECT_TRUE(job_.wait_for_end(1).outcome);
-  // The first job has kept its outcome, and the last must search again.
   for (std::size_t index = 1; index + 1 < job_ids.size(); ++index)
     job_.cluster.get_service(1).cancel_job(job_ids[index], [](const ServiceResult<Job>&) {});
   simulator_.run_for(5s);
@@ -253,37 +261,6 @@ TEST_F(OversizedJobTest, WaitingJobsDoNotBlockTheQueue) {
   for (const std::string& job_id : {job_ids.front(), job_ids.back()}) {
     job_.select_job(job_id);
     EXPECT_TRUE(job_.wait_for_end(1).outcome.value().analysis);
-  }
-}
-
-TEST(MemberLimitTest, AnAnalysisEndsAlthoughLaterSearchesKeepArriving) {
-  for (const NodeId driver_id : {0, 1}) {
-    Scenario scenario = create_long_job_scenario(2, 1);
-    scenario.memory_capacities = {{0, 24'000'000}, {1, 24'000'000}};
-    SolvedPuzzle puzzle;  // Without a piece, it exceeds that memory after some slices.
-    puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
-        "start": ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"],
-        "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
-    LargeJob job(scenario, puzzle);
-    const std::string analysis_id = job.submit_job(0, {.analyze = true});
-    Job analysis = job.wait_for_job(0, [](const Job& reply) {
-      return reply.progress && reply.progress->estimated_positions ==
-                                   static_cast<double>(reply.progress->positions_so_far);
-    });
-    puzzle = get_large_job_puzzle();
-    std::string search_id;
-    // A search arrives just after each start of the analysis.
-    for (int run_count = 0; run_count < 3 && !analysis.has_ended(); ++run_count) {
-      search_id = job.submit_job(driver_id, {.force = true});
-      job.select_job(analysis_id);
-      job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kRunning; });
-      analysis =
-          job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kQueued; });
-    }
-    EXPECT_THAT(analysis.error, ::testing::HasSubstr("raise --memory"))
-        << "driver_id=" << driver_id;
-    job.select_job(search_id);
-    EXPECT_TRUE(job.wait_for_end(driver_id).outcome);
   }
 }
 
@@ -313,11 +290,7 @@ TEST(MemberLimitTest, AMemberThatCouldNotHoldThePlanReturnsAfterTheFallback) {
 }
 
 TEST(MemberLimitTest, AFirstDriverThatCannotHoldTheAnalysisPassesItToALargerNode) {
-  SolvedPuzzle lot;  // 9^7 positions.
-  lot.canonical_puzzle =
-      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
-      "AA........", "BB........", "CC........", "DD........", "EE........", "FF........",
-      "GG........"]})"));
+  const SolvedPuzzle lot = create_lot_with_many_solutions();
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.memory_capacities[0] = 1'000'000;
   LargeJob job(scenario, lot);

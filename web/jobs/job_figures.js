@@ -30,6 +30,10 @@ export function formatOptimalMoves(job, formatMoves = formatCount) {
   return formatOptional(getProvenSolution(job)?.optimal_moves, formatMoves);
 }
 
+// Returns a BigInt, or undefined unless an analysis has counted the optimal solutions.
+export const getSolutionCount = (job) =>
+  formatOptional(job?.analysis?.optimal_solution_count, BigInt);
+
 export function summarizeJob(job) {
   const parts = [
     formatOptimalMoves(job, formatMoveCount),
@@ -113,6 +117,8 @@ export function listJobDetails(job) {
       "Removable pieces, each by itself",
       formatOptional(job.analysis?.removable_pieces, formatLabels),
     ],
+    ["Optimal solutions", formatOptional(getSolutionCount(job), formatCount)],
+    ["Their first moves", formatOptional(job.analysis?.first_move_notation, formatLabels)],
     ["Component", job.analysis?.component_id],
   ];
   const { statistics } = job;

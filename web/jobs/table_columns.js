@@ -4,7 +4,7 @@
 import { createBadge, createElement } from "../common/dom.js";
 import { formatCount, formatTime } from "../common/format.js";
 import { replaceOptionNames } from "../common/option_titles.js";
-import { formatLabels, formatOptimalMoves, getProvenSolution } from "./job_figures.js";
+import { formatLabels, formatOptimalMoves, getProvenSolution, getSolutionCount } from "./job_figures.js";
 
 const createJobLink = (job) =>
   createElement("a", { class: "long-text", href: `#/jobs/${job.id}` }, job.name || job.id);
@@ -39,6 +39,12 @@ export const COLUMNS = [
     title: "Hardest start",
     getValue: ({ job }) => job?.hardest_start?.optimal_moves,
     format: formatCount,
+  },
+  { title: "Solutions", getValue: ({ job }) => getSolutionCount(job), format: formatCount },
+  {
+    title: "First moves",
+    getValue: ({ job }) => job?.analysis?.first_move_notation?.length,
+    format: (_, { job }) => formatLabels(job.analysis.first_move_notation),
   },
   {
     title: "Removable",

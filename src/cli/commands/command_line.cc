@@ -198,7 +198,8 @@ class CommandLineParser {
       app->add_flag("--solution-only", options_.is_solution_only,
                     "Stop at the optimal solution, without counting the positions")
           ->excludes("--hardest-start");
-      app->add_flag("--analyze", options_.analyzes, "Also find duplicates and removable pieces");
+      app->add_flag("--analyze", options_.analyzes,
+                    "Also count solutions, and find duplicates and removable pieces");
       app->add_flag("--force", options_.forces_search, "Search even if a stored result exists");
       app->add_option("--representation", options_.representation,
                       "Search with this representation, as a cross-check; implies --force")
@@ -287,6 +288,11 @@ class CommandLineParser {
         ->type_name("FILE.sqlite")
         ->check(check_not_empty)
         ->required();
+    add_parsed_option(app, "--within", "K",
+                      "Only the positions within K moves of an optimal solution",
+                      [this](const std::string& text) {
+                        options_.max_hint_distance = parse_count(text, 0, UINT32_MAX);
+                      });
     add_read_options(app);
   }
 

@@ -53,6 +53,7 @@ bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& subm
   const JobOptions& options = submission.options;
   return source.is_reusable() && source.canonical_puzzle() == submission.canonical_puzzle &&
          has_requested_fields(decode_options(source), options) &&
+         (!options.analyze || source.outcome().analysis().has_optimal_solutions()) &&
          (options.max_positions == 0 ||
           source.outcome().result().reachable_positions() <= options.max_positions);
 }

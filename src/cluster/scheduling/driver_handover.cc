@@ -7,7 +7,6 @@
 #include <memory>
 
 #include "base/probe.h"
-#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {
@@ -38,8 +37,6 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
   message.set_driver_id(handover.driver_id);
   message.set_is_planned(handover.is_planned);
   message.set_awaits_invitation(handover.awaits_invitation);
-  if (handover.searched_outcome != nullptr)
-    *message.mutable_searched_outcome() = encode_outcome(*handover.searched_outcome);
   gatherer.gather_replies(
       {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
       [](const GatherReplies&) {});
@@ -56,10 +53,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     return;
   }
   const bool is_driver_request = origin == request.driver_id();
-  std::shared_ptr<const SearchOutcome> outcome;
-  if (request.has_searched_outcome())
-    outcome = std::make_shared<SearchOutcome>(decode_outcome(request.searched_outcome()));
-  const auto pass_check = [this, id, suspect = *assignment, is_driver_request, outcome,
+  const auto pass_check = [this, id, suspect = *assignment, is_driver_request,
                            is_planned = request.is_planned(),
                            awaits_invitation = request.awaits_invitation(),
                            remaining_count = std::make_shared<int>(is_driver_request ? 1 : 2)] {
@@ -75,7 +69,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     ++context_.metrics.jobs_reassigned;
     const Environment& environment = context_.environment;
     take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
-                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
+                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id),
                    awaits_invitation);
   };
   replicator_.read_records({id}, [pass_check](const auto& records) {

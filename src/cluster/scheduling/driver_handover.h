@@ -17,7 +17,6 @@ struct HandoverRequest {
   // These are the fields of wire::Handover.
   bool is_planned = false;
   bool awaits_invitation = false;
-  const SearchOutcome* searched_outcome = nullptr;
 };
 
 // Asks one node to replace the driver.
@@ -31,11 +30,9 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
 class DriverHandover {
  public:
   // Receives the uncommitted record that names this node, the driver that it replaces
-  // unless that one still works, any SearchRequest::searched_outcome, and
-  // wire::Handover::awaits_invitation.
-  using TakeoverHandler =
-      std::function<void(const Record&, std::optional<NodeId> lost_driver_id,
-                         std::shared_ptr<const SearchOutcome>, bool awaits_invitation)>;
+  // unless that one still works, and wire::Handover::awaits_invitation.
+  using TakeoverHandler = std::function<void(const Record&, std::optional<NodeId> lost_driver_id,
+                                             bool awaits_invitation)>;
 
   DriverHandover(RecordContext context, Membership& membership, Replicator& replicator,
                  const Assignments& assignments, TakeoverHandler take_over_job)

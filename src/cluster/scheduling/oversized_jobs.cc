@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "cluster/scheduling/scheduler.h"
-#include "jobs/outcome_codec.h"
 
 namespace neroli {
 
@@ -19,17 +18,13 @@ void Scheduler::report_oversized_job(const std::string& job_id, MemoryShortage s
   if (!place_oversized_job(*job)) return;
   if (!oversized_timer_) schedule_oversized_check();
 
-  // One encoded byte can decode to a 64-bit integer.
-  auto& outcome = job->shortage->demand.searched_outcome;
   const std::size_t byte_count =
-      sizeof(std::uint64_t) * (kept.depth_histogram.size() + kept.distance_histogram.size() +
-                               (outcome ? encode_outcome(*outcome).ByteSizeLong() : 0));
+      sizeof(std::uint64_t) * (kept.depth_histogram.size() + kept.distance_histogram.size());
   if (auto reservation = oversized_budget_.try_reserve_bytes(byte_count, MemoryClass::kTransient)) {
     job->shortage->memory = {std::move(*reservation),
                              environment.memory_accountant.charge_bytes(byte_count)};
     return;
   }
-  outcome = nullptr;  // The next driver searches again.
   kept.depth_histogram = std::vector<std::uint64_t>();
   kept.distance_histogram = std::vector<std::uint64_t>();
 }
@@ -52,8 +47,7 @@ bool Scheduler::place_oversized_job(DrivenJob& job) {
   }
   progress.waiting_reason = std::move(decision.message);
   if (decision.action == RecoveryAction::kHandOver) {
-    request_successor(job.rank.id, {.successor_ids = std::move(decision.successor_ids),
-                                    .searched_outcome = demand.searched_outcome.get()});
+    request_successor(job.rank.id, {.successor_ids = std::move(decision.successor_ids)});
   }
   return true;
 }

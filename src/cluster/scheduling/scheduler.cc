@@ -139,14 +139,12 @@ std::optional<SearchProgress> Scheduler::get_progress(const std::string& job_id)
 }
 
 void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
-                              std::shared_ptr<const SearchOutcome> searched_outcome,
                               bool awaits_invitation) {
   const bool is_new = !jobs_.contains(record->id);
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
   if (found != jobs_.end()) {
     found->second.lost_driver_id = lost_driver_id;
-    found->second.searched_outcome = std::move(searched_outcome);
     if (is_new && awaits_invitation) {
       found->second.state = DriverState::kHandedOver;
       unestimated_jobs_.erase({found->second.rank.submitted_at_us, record->id});
@@ -189,18 +187,11 @@ void Scheduler::start_job(DrivenJob& job) {
                          .options = decode_options(fields),
                          .earlier_driver_count = fields.generation(),
                          .lost_driver_id = job.lost_driver_id,
-                         .searched_outcome = std::move(job.searched_outcome),
                          .rank = job.rank,
                          .claim = job.claim});
 }
 
 void Scheduler::hand_over_searches(std::function<void()> completion) {
-  for (const auto& [id, job] : jobs_) {
-    const SearchOutcome* outcome =
-        job.shortage ? job.shortage->demand.searched_outcome.get() : nullptr;
-    if (outcome != nullptr && outcome->statistics.bytes_sent > 0)
-      request_successor(id, {.searched_outcome = outcome});
-  }
   search_->hand_over_searches(std::move(completion));
 }
 
@@ -276,12 +267,10 @@ void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
                           {driver_id, attempt_id});
 }
 
-void Scheduler::hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
-                              const SearchOutcome* outcome) {
+void Scheduler::hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids) {
   if (const DrivenJob* job = find_job(job_id, DriverState::kRunning)) {
-    request_successor(job->rank.id, {.successor_ids = std::move(successor_ids),
-                                     .awaits_invitation = outcome == nullptr,
-                                     .searched_outcome = outcome});
+    request_successor(job->rank.id,
+                      {.successor_ids = std::move(successor_ids), .awaits_invitation = true});
   }
 }
 

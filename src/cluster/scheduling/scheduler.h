@@ -44,8 +44,7 @@ class Scheduler final : public SearchHost {
   void release_share(const std::string& job_id) override;
   AdmissionQueue& get_admission_queue() override { return *admission_; }
   std::vector<NodeCondition> list_node_conditions() override;
-  void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids,
-                     const SearchOutcome* outcome) override;
+  void hand_over_job(const std::string& job_id, std::vector<NodeId> successor_ids) override;
   void replace_driver(const std::string& job_id, NodeId driver_id,
                       std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
@@ -73,7 +72,6 @@ class Scheduler final : public SearchHost {
     std::shared_ptr<AdmissionClaim> second_claim{};  // A queued job can also start in this phase.
     std::unique_ptr<Shortage> shortage{};            // In kOversized.
     std::optional<NodeId> lost_driver_id{};
-    std::shared_ptr<const SearchOutcome> searched_outcome{};
     bool shares_write = false;  // The outcome can be stored before `record` is committed.
     bool is_committed = false;  // Of `record`.
     Record pending_outcome{};   // Waits for `is_committed`.
@@ -86,7 +84,7 @@ class Scheduler final : public SearchHost {
                       const std::function<void(std::string)>& reply);
   [[nodiscard]] bool accepts_import(const wire::ImportCheck& check) const;
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
-                     std::shared_ptr<const SearchOutcome> searched_outcome, bool awaits_invitation);
+                     bool awaits_invitation);
   void correct_cancellation(const StoredRecord& record);
   // Returns nullptr unless the job is in `state`.
   DrivenJob* find_job(const std::string& job_id, DriverState state);

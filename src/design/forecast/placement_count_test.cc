@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "design/test_helpers.h"
+#include "reference/solver.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/support/workloads.h"
 

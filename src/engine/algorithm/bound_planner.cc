@@ -349,9 +349,11 @@ class BoundPlanner {
     const std::uint32_t increment = progress_.limit_increment();
     const std::uint64_t limit =
         std::max<std::uint64_t>(plan_.lower_bound(), progress_.last_limit() + increment);
-    const std::uint32_t max_limit = progress_.best_known_solution().empty()
-                                        ? kInfiniteBound - 1
-                                        : progress_.best_known_move_count();
+    std::uint64_t max_limit = progress_.best_known_solution().empty()
+                                  ? kInfiniteBound - 1
+                                  : progress_.best_known_move_count();
+    if (const wire::Removal& removal = state_.removal(); removal.optimal_moves() > 0)
+      max_limit = std::min(max_limit, removal.optimal_moves() - (removal.keeps_solution() ? 1 : 0));
     return limit + (increment / 2) >= max_limit ? max_limit : limit;
   }
 

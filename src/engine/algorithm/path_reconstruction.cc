@@ -46,6 +46,7 @@ PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> spac
       path_{Key(state.goal_key().begin(), state.goal_key().end())},
       origin_(path_.back()),
       depth_(state.goal_depth()) {
+  std::erase_if(layers_, [&](const auto& layer) { return layer.depth() >= depth_; });
   if (reduction == nullptr) return;
   Position position = space_->decode_key(origin_);
   const ImplicitAnchor* anchor = reduction->find_anchor(position);

@@ -105,6 +105,14 @@ SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchSta
 
   get_search_phase(state).fill_outcome(state, *context.space, outcome);
   PuzzleResult& result = outcome.result;
+  if (context.invite.options().solution_only()) result.clear_counts();
+  if (context.invite.options().analyze()) {
+    outcome.analysis = {
+        context.prepared->get_hash_function().compute_hash(get_span(state.component_sums())),
+        {},
+        state.has_optimal_solutions() ? decode_optimal_solutions(state.optimal_solutions())
+                                      : OptimalSolutions{}};
+  }
   // A representation can count its goal positions some depths after it has selected the first.
   if (!context.puzzle.goals.empty()) result.solvable = !state.goal_key().empty();
   if (state.goal_key().empty()) return outcome;

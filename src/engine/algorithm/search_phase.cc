@@ -44,6 +44,14 @@ wire::Phase create_phase(wire::PhaseKind kind) {
   return phase;
 }
 
+wire::HashedPositions choose_hashed_positions(const wire::SearchState& state,
+                                              const Puzzle& puzzle) {
+  const wire::HashedPositions positions = state.phase().hashed_positions();
+  if (state.is_replay() || positions == wire::HASHED_POSITIONS_NONE)
+    return wire::HASHED_POSITIONS_NONE;
+  return puzzle.goals.empty() ? wire::HASHED_POSITIONS_ALL : positions;
+}
+
 void fill_counts(const wire::SearchState& state, PuzzleResult& result) {
   result.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
   result.reachable_positions =
@@ -67,12 +75,15 @@ class EnumerationPhase : public SearchPhase {
     return {.has_parity = space.is_bipartite(),
             .finds_smallest_goal = !has_goal && !state.is_replay(),
             .is_depth_queried = !puzzle.goals.empty() && !is_past_goal,
-            .collects_goals = state.phase().collects_goals()};
+            .collects_goals = state.phase().collects_goals(),
+            .hashed_positions = choose_hashed_positions(state, puzzle)};
   }
 
   [[nodiscard]] bool retains_depths(const wire::SearchState& state,
                                     const Puzzle& puzzle) const override {
-    return !puzzle.goals.empty() && state.goal_key().empty();
+    if (state.has_removal() || state.phase().hashed_positions() == wire::HASHED_POSITIONS_ALL)
+      return false;
+    return !puzzle.goals.empty() && (state.goal_key().empty() || needs_goal_depth(state));
   }
 
   void apply_step_results(wire::SearchState& state, const wire::RoundSummary& summary,
@@ -80,6 +91,7 @@ class EnumerationPhase : public SearchPhase {
     if (!add_depth_counts(state, summary, *state.mutable_depth_histogram(), kMaxPositionCount))
       return;
     state.set_goal_count(state.goal_count() + get_sum(summary.counters(), kGoalCounter));
+    add_component_sums(*state.mutable_component_sums(), get_span(summary.component_sums()));
     if (!state.goal_key().empty()) return;
     select_goal(state, summary, space);
     raise_lower_bound(state, state.goal_key().empty() ? state.depth() + 1 : state.goal_depth());
@@ -95,6 +107,13 @@ class EnumerationPhase : public SearchPhase {
   }
 
   void end_phase(wire::SearchState& state) const override {
+    if (state.phase().hashed_positions() == wire::HASHED_POSITIONS_GOALS &&
+        state.component_sums().empty()) {
+      record_probe("engine.hash_unsolvable_component");
+      wire::Phase phase = create_phase(wire::PHASE_KIND_ENUMERATION);
+      phase.set_hashed_positions(wire::HASHED_POSITIONS_ALL);
+      return begin_phase(state, phase);
+    }
     if (!state.phase().collects_goals() || state.goal_count() == 0) {
       state.set_action(wire::ROUND_ACTION_COMPLETE);
       return;
@@ -112,7 +131,7 @@ class EnumerationPhase : public SearchPhase {
   }
 };
 
-// An enumeration that ends at the depth of the first goal, and therefore reports no counts.
+// An enumeration that ends at the depth of the first goal.
 class SolutionPhase : public EnumerationPhase {
  public:
   [[nodiscard]] StepOptions get_step_options(const wire::SearchState& state, const Puzzle& puzzle,
@@ -134,11 +153,6 @@ class SolutionPhase : public EnumerationPhase {
 
   [[nodiscard]] bool has_reached_target(const wire::SearchState& state) const override {
     return !state.goal_key().empty();
-  }
-
-  void fill_outcome(const wire::SearchState& /*state*/, const PositionSpace& /*space*/,
-                    SearchOutcome& outcome) const override {
-    outcome.result.clear_counts();
   }
 };
 
@@ -310,14 +324,22 @@ const SearchPhase& get_search_phase(const wire::SearchState& state) {
 }
 
 void begin_first_phase(wire::SearchState& state, const stored::JobOptions& options) {
-  wire::Phase phase = create_phase(options.solution_only() ? wire::PHASE_KIND_SOLUTION
-                                                           : wire::PHASE_KIND_ENUMERATION);
+  wire::Phase phase =
+      create_phase(options.solution_only() && !options.analyze() ? wire::PHASE_KIND_SOLUTION
+                                                                 : wire::PHASE_KIND_ENUMERATION);
   phase.set_collects_goals(options.find_hardest_start());
+  if (options.analyze()) phase.set_hashed_positions(wire::HASHED_POSITIONS_GOALS);
   *state.mutable_exhaustive_phase() = phase;
-  const auto method = static_cast<SearchMethod>(options.method());
+  const auto method =
+      options.analyze() ? SearchMethod::kExhaustive : static_cast<SearchMethod>(options.method());
   if (method == SearchMethod::kExhaustive) state.mutable_bound_progress()->set_is_disabled(true);
   begin_phase(state,
               method == SearchMethod::kBounded ? create_phase(wire::PHASE_KIND_PLANNING) : phase);
+}
+
+bool needs_goal_depth(const wire::SearchState& state) {
+  return state.phase().hashed_positions() == wire::HASHED_POSITIONS_GOALS &&
+         !state.goal_key().empty() && state.depth() == state.goal_depth() + 1;
 }
 
 void begin_phase(wire::SearchState& state, const wire::Phase& phase) {

@@ -20,6 +20,7 @@ struct StepOptions {
   bool ends_at_goal = false;
   std::optional<BoundChoice> bound_choice = std::nullopt;
   std::uint32_t move_limit = 0;
+  wire::HashedPositions hashed_positions = wire::HASHED_POSITIONS_NONE;
 };
 
 // The BoundCost::work of one position of a bounded search.
@@ -80,6 +81,9 @@ const SearchPhase& get_search_phase(const wire::SearchState& state);
 
 // Begins the phase with which a job with `options` starts.
 void begin_first_phase(wire::SearchState& state, const stored::JobOptions& options);
+
+// Returns true if an analysis needs the depth that the last step has completed, to list its goals.
+bool needs_goal_depth(const wire::SearchState& state);
 
 // Makes the next round write the seeds of `phase`. That round resets state.depth. Unless it reads
 // the previous phase's runs, this discards their counts and digests, and any trace layers that lead

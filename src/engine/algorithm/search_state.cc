@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/algorithm/key_selection.h"
+#include "engine/algorithm/removal_search.h"
 #include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/round_summary.h"
@@ -157,7 +158,7 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     phase.end_phase(state);
   } else if (apply_bound_plan(state, summary)) {
     record_probe("engine.switch_to_bounded_search");
-  } else if (summary.representation_id() != 0) {
+  } else if (summary.representation_id() != 0 && !needs_goal_depth(state)) {
     record_probe("engine.convert_representation");
     apply_choice(state, summary);
     state.set_action(wire::ROUND_ACTION_CONVERT);
@@ -176,6 +177,7 @@ wire::SearchState create_initial_state(const wire::Invite& invite) {
   wire::SearchState state;
   state.set_job_digest(compute_job_digest(invite));
   state.set_attempt_id(invite.attempt_id());
+  if (invite.has_analysis()) *state.mutable_removal() = invite.analysis().removals(0);
   begin_first_phase(state, invite.options());
   branch_history(state, invite.attempt_id());
   return state;
@@ -254,6 +256,8 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.set_round(state.round() + 1);
   state.mutable_members()->MergeFrom(summary.added_members());
   if (!summary.solution_keys().empty()) *state.mutable_solution_keys() = summary.solution_keys();
+  if (summary.has_optimal_solutions())
+    *state.mutable_optimal_solutions() = summary.optimal_solutions();
 
   if (state.suspension() != wire::SUSPENSION_NONE || summary.requests_suspension()) {
     state.set_suspension(static_cast<wire::Suspension>(state.suspension() + 1));
@@ -284,6 +288,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else {
     state.set_action(wire::ROUND_ACTION_STEP);
   }
+  if (state.has_removal() && !has_search_failed(state)) end_decided_removal(state);
   record_step(state);
   schedule_snapshot(state, summary);
 }

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "design/analysis/puzzle_analyzer.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
 
@@ -20,9 +19,6 @@ constexpr Duration kPauseNotificationDelay = std::chrono::milliseconds(100);
 
 std::string describe_position_limit(const SearchRequest& request) {
   const std::uint64_t max_positions = request.options.max_positions;
-  if (request.options.analyze && max_positions == kMaxAnalysisPositions) {
-    return describe_analysis_limit("the puzzle", max_positions);
-  }
   if (get_position_limit(max_positions) == kMaxPositionCount) {
     return fmt::format(
         "the puzzle has more than {} positions, which is the greatest count that a result can hold",
@@ -36,17 +32,20 @@ std::string describe_position_limit(const SearchRequest& request) {
 }  // namespace
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
-                     SearchRequest request, EndHandler handle_end)
+                     SearchRequest request, std::optional<wire::AnalysisProgress> analysis,
+                     EndHandler handle_end)
     : node_(node),
       environment_(node.get_environment()),
       tuning_(node.get_resources().tuning),
       host_(host),
       exclusions_(exclusions),
       request_(std::move(request)),
+      analysis_(std::move(analysis)),
       handle_end_(std::move(handle_end)),
       failure_policy_(node.get_resources()) {}
 
-void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0); }
+// The first invitation to a removal gives every node the analysis so far.
+void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0 || analysis_); }
 
 void JobDriver::stop_job() {
   timer_ = nullptr;
@@ -76,6 +75,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
   waiting_reason_.clear();
   attempt_ = std::make_shared<Attempt>(SnapshotSchedule(environment_, tuning_));
   wire::Invite invite = node_.create_invite(request_);
+  if (analysis_) *invite.mutable_analysis() = *analysis_;
   invite.set_driver_capacity_bytes(
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
@@ -107,6 +107,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
 
 void JobDriver::end_attempt() {
   if (!attempt_) return;
+  if (attempt_->removal_stopper) attempt_->removal_stopper->stop_tasks();
   const std::shared_ptr<AttemptMember> member = std::exchange(attempt_, nullptr)->member;
   member->set_observer(nullptr);
   member->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
@@ -126,6 +127,7 @@ wire::RoundSummary JobDriver::take_directives() {
   share_.add_directives(state_, environment_.clock->get_time(), directives);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
+    if (optimal_solutions_) *directives.mutable_optimal_solutions() = *optimal_solutions_;
   }
   return directives;
 }
@@ -159,6 +161,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   attempt_->snapshot_schedule.add_round(state, summary);
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
+    if (state.has_optimal_solutions()) optimal_solutions_ = state.optimal_solutions();
   }
 }
 
@@ -207,6 +210,10 @@ void JobDriver::handle_representation_error(const RepresentationError& error) {
     record_probe("engine.retain_every_depth");
     retains_every_depth_ = true;
     return restart_search();
+  }
+  if (error.get_limit() == RepresentationLimit::kSolutionCount) {
+    return end_job(
+        MemoryShortage{environment_.memory_accountant.get_capacity_bytes() + 1, error.what()});
   }
   if (error.get_limit() == RepresentationLimit::kTableBudget) {
     // With a share, the job competes by its priority, and leaves its slot to small jobs.
@@ -257,8 +264,9 @@ void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration ela
 }
 
 void JobDriver::start_trace() {
-  const auto finish_trace = [this](std::vector<KeyWord> keys) {
-    solution_keys_ = std::move(keys);
+  const auto finish_trace = [this](TraceResult result) {
+    solution_keys_ = std::move(result.solution_keys);
+    optimal_solutions_ = std::move(result.optimal_solutions);
     node_.get_job(request_.job_id)->log->remove_deferred_entries();
     complete_if_ready();
   };
@@ -282,12 +290,17 @@ void JobDriver::complete_if_ready() {
     return;
   }
   add_sums(*state_.mutable_counters(), node_.get_counters(request_.job_id)->pending);
+  if (analysis_) return complete_removal();
+  if (optimal_solutions_) *state_.mutable_optimal_solutions() = *optimal_solutions_;
   SearchOutcome outcome =
-      build_outcome(*attempt_->member->get_context(), state_, solution_keys_, std::move(timeline_));
-  end_job(std::move(outcome));
+      build_outcome(*attempt_->member->get_context(), state_, solution_keys_, timeline_);
+  outcome.analysis ? begin_removals(std::move(outcome)) : end_job(std::move(outcome));
 }
 
-void JobDriver::fail_job(std::string error) { end_job(std::move(error)); }
+void JobDriver::fail_job(std::string error) {
+  if (analysis_) error = fmt::format("without piece {}, {}", analysis_->removals(0).label(), error);
+  end_job(std::move(error));
+}
 
 void JobDriver::end_job(JobEnd outcome) {
   const std::shared_ptr<JobDriver> self = shared_from_this();

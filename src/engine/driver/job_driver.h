@@ -26,8 +26,9 @@ namespace neroli {
 inline constexpr const char* kAdmissionReason =
     "other jobs are using the threads or the memory of its driver";
 
-// The outcome of a job, the error of a failed one, or its need for a larger node.
-using JobEnd = std::variant<SearchOutcome, std::string, MemoryShortage>;
+// The outcome of a job, the error of a failed one, its need for a larger node, or the rest of its
+// analysis, which needs another JobDriver.
+using JobEnd = std::variant<SearchOutcome, std::string, MemoryShortage, wire::AnalysisProgress>;
 
 // Takes one job through as many attempts as it needs. It starts alone, invites the machines of its
 // share when the frontier outgrows this one, requests snapshots, traces the solution, and after a
@@ -36,8 +37,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
  public:
   using EndHandler = std::function<void(JobEnd)>;  // It may destroy the driver.
 
+  // With `analysis`, the driver runs its first removal, and `request` is for that puzzle.
   JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
-            EndHandler handle_end);
+            std::optional<wire::AnalysisProgress> analysis, EndHandler handle_end);
 
   void start_job();
   // No callback has an effect afterwards.
@@ -46,10 +48,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns true if the search has run on a share of machines, or has other members.
   [[nodiscard]] bool has_used_share() const {
     return state_.members_size() > 1 || state_.share_size() > 0;
-  }
-  // A task that is recorded there counts as search time.
-  [[nodiscard]] std::shared_ptr<ThreadWaitTime> get_task_time() const {
-    return search_time_.get_task_time();
   }
 
   // Continues the search on its share, within two depths and without losing work.
@@ -65,6 +63,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::uint64_t id = 0;
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<TraceQueryRunner> tracer;
+    std::unique_ptr<TaskStopper> removal_stopper;
     std::shared_ptr<MemberSelector> selector;
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     wire::RoundSummary directives;
@@ -134,6 +133,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void restart_attempt(const std::string& reason);
   void schedule_recovery(Duration delay);
   void complete_if_ready();
+  void begin_removals(SearchOutcome outcome);
+  void complete_removal();
+  // Returns true if a node knows of a later removal, for which this driver has then ended.
+  bool adopt_later_analysis(const InviteReplies& replies);
   void fail_job(std::string error);
   void end_job(JobEnd outcome);
 
@@ -143,8 +146,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   SearchHost& host_;
   ExclusionList& exclusions_;
   SearchRequest request_;
+  std::optional<wire::AnalysisProgress> analysis_;
   RepresentationKind representation_ = request_.options.representation;  // Of the next attempt.
-  bool retains_every_depth_ = false;                                     // The same.
+  bool retains_every_depth_ = request_.options.analyze;                  // The same.
   EndHandler handle_end_;
   std::uint64_t claimed_bytes_ = request_.claim->get_demand().memory_bytes;
 
@@ -153,6 +157,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Reported after a restart at depth 0, until `state_` has a complete depth.
   SearchProgress progress_before_restart_;
   std::vector<KeyWord> solution_keys_;
+  std::optional<stored::OptimalSolutions> optimal_solutions_;  // With those, in an analysis.
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;
   SearchTime search_time_{*environment_.clock};

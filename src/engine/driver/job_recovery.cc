@@ -169,7 +169,7 @@ void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituatio
         now - situation.storage_wait_time;
   }
   if (decision.action == RecoveryAction::kHandOver) {
-    host_.hand_over_job(request_.job_id, std::move(decision.successor_ids), nullptr);
+    host_.hand_over_job(request_.job_id, std::move(decision.successor_ids));
     return schedule_recovery(kDriverChangeDelay);
   }
   if (decision.action == RecoveryAction::kFail) return fail_job(std::move(decision.message));
@@ -241,6 +241,7 @@ void JobDriver::save_search() {
 
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
+  if (adopt_later_analysis(selection.replies)) return;
   selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
                            selection.draining_nodes.end());
   RecoveryInput input{.replies = std::move(selection.replies),
@@ -290,8 +291,10 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   }
   *state_.mutable_counters() = plan.counters;
   if (!plan.join) {
-    record_probe("engine.restart_at_depth_zero");
-    spdlog::info("job {}: no node has a snapshot; starting at depth 0", request_.job_id);
+    if (plan.is_recovery || !analysis_) {
+      record_probe("engine.restart_at_depth_zero");
+      spdlog::info("job {}: no node has a snapshot; starting at depth 0", request_.job_id);
+    }
     return start_at_depth_zero(plan.epoch);
   }
 
@@ -300,6 +303,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   state.set_thread_count(node_.get_resources().memory.thread_count);
   if (!solution_keys_.empty())
     state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
+  if (optimal_solutions_) *state.mutable_optimal_solutions() = *optimal_solutions_;
   if (failure_policy_.take_mismatch()) {
     branch_history(state, attempt_->id);
     // A checkpoint of this step is not in the new history.

@@ -60,15 +60,12 @@ void PlannedStop::schedule_poll(Duration delay) {
     const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
     std::erase_if(driverless_poll_counts_,
                   [&](const auto& entry) { return !driver_ids.contains(entry.first); });
-    const bool has_analysis = driven_jobs_ && driven_jobs_->has_pending_analysis();
     if (driven_jobs_) add_late_jobs(driver_ids);
-    admits_new_jobs_ =
-        has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
-          return driverless_poll_counts_.contains(job_id);
-        });
-    const bool must_stay = has_analysis ||
-                           (driven_jobs_ && driven_jobs_->has_uncommitted_outcome()) ||
-                           extend_for_exchange();
+    admits_new_jobs_ = std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
+      return driverless_poll_counts_.contains(job_id);
+    });
+    const bool must_stay =
+        (driven_jobs_ && driven_jobs_->has_uncommitted_outcome()) || extend_for_exchange();
     if (!is_released_ || must_stay || !driverless_poll_counts_.empty())
       add_released_jobs(driver_ids);
     is_released_ = !must_stay;

@@ -21,12 +21,11 @@ class PlannedStop {
     // Returns whether the node must stay until it has handed the job over.
     std::function<bool(const std::string& job_id)> request_handover;
     std::function<std::optional<NodeId>(const std::string& job_id)> find_driver_id;
-    std::function<bool()> has_pending_analysis;
     std::function<bool()> has_uncommitted_outcome;
   };
 
-  // Runs `completion` once, when no driver needs this node any more or answers, and no analysis or
-  // outcome is pending.
+  // Runs `completion` once, when no driver needs this node any more or answers, and no outcome
+  // is pending.
   PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
               std::function<void()> completion);
 

@@ -9,8 +9,10 @@
 #include "base/probe.h"
 #include "engine/algorithm/path_reconstruction.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/algorithm/solution_counter.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/search_history.h"
+#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {
@@ -36,6 +38,14 @@ TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchS
       .stop_token = std::move(stop_token)};
 }
 
+const Reduction* find_layer_reduction(PreparedPuzzle& puzzle, const wire::SearchState& state) {
+  const auto& layers = state.trace_layers();
+  const bool is_weighted =
+      state.has_delayed_goal() ||
+      (!layers.empty() && layers[0].representation_id() == kWeightedPositions.encode_id());
+  return is_weighted ? puzzle.catalog.get_weighted_space()->get_reduction() : nullptr;
+}
+
 }  // namespace
 
 // Belongs to a thread while advance_trace runs, and otherwise to the event thread.
@@ -44,43 +54,83 @@ struct TraceQueryRunner::Work {
       : puzzle(context.prepared),
         stopper(context.node.shutdown_token),
         trace(context.space, state, plan_trace_limits(context, state, stopper.get_token()),
-              state.has_delayed_goal() ? puzzle->catalog.get_weighted_space()->get_reduction()
-                                       : nullptr) {
+              find_layer_reduction(*puzzle, state)) {
+    // A search that has failed may not have retained the goal's depth.
+    if (context.invite.options().analyze() && !has_search_failed(state)) {
+      counter.emplace(context.space, state, plan_trace_limits(context, state, stopper.get_token()),
+                      find_layer_reduction(*puzzle, state));
+    }
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
     for (const wire::TraceLayer& layer : state.trace_layers())
       history_ids[layer.step()] = get_history_id(state, layer.step());
     query.set_attempt_id(context.invite.attempt_id());
   }
 
-  // Continues until the trace ends or needs other nodes.
+  // Returns null after the last query.
+  const LayerQuery* prepare_query() {
+    if (result.solution_keys.empty()) {
+      if (const std::span<const KeyWord> keys = trace.prepare_query(); !keys.empty()) {
+        trace_query = {trace.get_query_layer(), 0, {keys.begin(), keys.end()}};
+        return &trace_query;
+      }
+      result.solution_keys = trace.list_solution_keys();
+    }
+    return counter ? counter->prepare_query() : nullptr;
+  }
+
+  void apply_query_result(std::vector<KeyWord> keys) {
+    result.solution_keys.empty() ? trace.apply_query_result(std::move(keys))
+                                 : counter.value().apply_query_result(std::move(keys));
+  }
+
+  // Continues until the work ends or needs other nodes.
   void run_local_queries() {
-    if (found_keys) trace.apply_query_result(*std::exchange(found_keys, std::nullopt));
-    for (auto keys = trace.prepare_query(); !keys.empty(); keys = trace.prepare_query()) {
-      const wire::TraceLayer& layer = trace.get_query_layer();
+    if (found_keys) apply_query_result(*std::exchange(found_keys, std::nullopt));
+    while (const LayerQuery* const lookup = prepare_query()) {
+      const std::uint64_t step = lookup->layer.step();
       wire::FindKeysReply answer;
-      find_trace_keys(whole_layers[layer.step()], layer, keys, *puzzle, answer);
+      find_trace_keys(whole_layers[step], *lookup, *puzzle, answer);
       if (is_lookup_complete(answer)) {
-        trace.apply_query_result({answer.keys().begin(), answer.keys().end()});
+        apply_query_result({answer.keys().begin(), answer.keys().end()});
         continue;
       }
       trace.record_remote_query();
       query.clear_run();
-      *query.mutable_layer() = layer;
-      query.set_history_id(history_ids.at(layer.step()));
-      serialize_run(encode_run(keys, puzzle->space->get_key_word_count()), *query.mutable_run());
+      *query.mutable_layer() = lookup->layer;
+      query.set_max_goal_count(lookup->max_goal_count);
+      query.set_history_id(history_ids.at(step));
+      if (!lookup->keys.empty()) {
+        serialize_run(encode_run(lookup->keys, puzzle->space->get_key_word_count()),
+                      *query.mutable_run());
+      }
       return;
     }
-    solution_keys = trace.list_solution_keys();
+    if (counter)
+      result.optimal_solutions = encode_optimal_solutions(counter->get_solutions(puzzle->puzzle));
+    has_ended = true;
+  }
+
+  void run_within_limits() {
+    try {
+      run_local_queries();
+    } catch (const RepresentationError& error) {
+      limit_error = error;
+    } catch (const TraceLimitError& error) {
+      limit_error.emplace(error.what(), RepresentationLimit::kTrace);
+    }
   }
 
   std::shared_ptr<PreparedPuzzle> puzzle;
   TaskStopper stopper;
   PathReconstruction trace;
+  std::optional<SolutionCounter> counter;
+  LayerQuery trace_query;
   std::map<std::uint64_t, EntryList> whole_layers;  // This node's entries of all prefixes, by step.
   std::map<std::uint64_t, std::uint64_t> history_ids;  // Of the layers, by step.
   wire::FindKeys query;
   std::optional<std::vector<KeyWord>> found_keys;
-  std::vector<KeyWord> solution_keys;
+  TraceResult result;
+  bool has_ended = false;
   bool has_failed = false;
   std::optional<RepresentationError> limit_error;
 };
@@ -113,11 +163,7 @@ void TraceQueryRunner::advance_trace() {
       [work = work_, task_time = node_.get_counters(context_->job_id)->thread_wait_time,
        &clock = *node_.get_environment().clock] {
         task_time->run_task(clock, [&] {
-          try {
-            work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
-          } catch (const TraceLimitError& error) {
-            work->limit_error.emplace(error.what(), RepresentationLimit::kTrace);
-          }
+          work->has_failed = capture_failure([&] { work->run_within_limits(); }).has_value();
         });
       },
       [this, weak_self = weak_from_this()] {
@@ -128,10 +174,10 @@ void TraceQueryRunner::advance_trace() {
         } else if (work_->has_failed) {
           report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
                          "the trace layers admit no path");
-        } else if (work_->solution_keys.empty()) {
+        } else if (!work_->has_ended) {
           query_layer(0);
         } else {
-          completion_(std::move(work_->solution_keys));
+          completion_(std::move(work_->result));
         }
       });
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -12,11 +13,16 @@
 
 namespace neroli {
 
-// Runs a PathReconstruction in the background, and answers its queries from the members' trace
-// entries. Destroying the last reference cancels it.
+struct TraceResult {
+  std::vector<KeyWord> solution_keys;
+  std::optional<stored::OptimalSolutions> optimal_solutions;  // Only in an analysis.
+};
+
+// Runs a PathReconstruction in the background, followed by a SolutionCounter in an analysis, and
+// answers their queries from the members' trace entries. Destroying the last reference cancels it.
 class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
  public:
-  using Completion = std::function<void(std::vector<KeyWord> solution_keys)>;
+  using Completion = std::function<void(TraceResult)>;
   using FailureHandler = std::function<void(const wire::Failure&)>;
   using ErrorHandler = std::function<void(const RepresentationError&)>;
 

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <span>
-
 #include "engine/log/log_entry.h"
+#include "engine/protocol/layer_query.h"
 #include "engine/resources/puzzle_cache.h"
 
 namespace neroli {
 
-// Looks the ascending `keys` up in `entries`, which are trace entries of `layer`, and adds the
-// outcome to `reply`. Returns the unreadable entries. Blocks.
-EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& layer,
-                          std::span<const KeyWord> keys, PreparedPuzzle& puzzle,
+// Answers `query` from `entries`, which are trace entries of its layer, and adds the outcome to
+// `reply`. Returns the unreadable entries. Blocks.
+EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, PreparedPuzzle& puzzle,
                           wire::FindKeysReply& reply);
 
 // Returns true if the merged replies cover all prefixes.

@@ -17,8 +17,8 @@ TEST(TraceLookupTest, LimitOfTheRepresentationIsReportedAndRemovesNoEntry) {
   LogEntry entry;
   *entry.header.mutable_covered() = encode_intervals(IntervalSet(1));
   wire::FindKeysReply reply;
-  EXPECT_TRUE(find_trace_keys({std::make_shared<LogEntry>(entry)}, layer,
-                              puzzle.space->get_start_key(), puzzle, reply)
+  EXPECT_TRUE(find_trace_keys({std::make_shared<LogEntry>(entry)},
+                              {layer, 0, puzzle.space->get_start_key()}, puzzle, reply)
                   .empty());
   EXPECT_FALSE(is_lookup_complete(reply));
   EXPECT_TRUE(reply.has_representation_error());

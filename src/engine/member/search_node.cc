@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
+#include "engine/protocol/analysis_progress.h"
 #include "jobs/job_record.h"
 #include "runtime/roster.h"
 
@@ -141,10 +142,20 @@ NodeResources SearchNode::plan_attempt_resources(const wire::Invite& invite) {
   return resources;
 }
 
+// The log and the counters of the job's earlier searches are then useless. A node that has had no
+// invitation since it started keeps its files, which can belong to the current one.
+void SearchNode::record_analysis_progress(const std::string& job_id,
+                                          const wire::AnalysisProgress& analysis) {
+  if (!is_further_advanced(analysis, jobs_[job_id].analysis)) return;
+  if (!jobs_[job_id].invites.empty()) remove_job(job_id);
+  jobs_[job_id].analysis = analysis;
+}
+
 std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_id,
                                                          NodeId driver_id,
                                                          const wire::Invite& invite) {
   if (!members_.contains(invite.attempt_id())) {
+    record_analysis_progress(job_id, invite.analysis());
     wire::Invite& latest = jobs_[job_id].invites[driver_id];
     if (invite.driver_boot_id() == latest.driver_boot_id() &&
         invite.attempt_number() < latest.attempt_number()) {
@@ -241,7 +252,6 @@ void SearchNode::check_disk() {
   if (!members_.empty()) disk_watchdog_.start_probe();
   auto earlier_counts = std::exchange(hung_check_counts_, {});
   if (!disk_watchdog_.is_hung()) return;
-  handle_hang_();
   if (has_begun_to_hang) record_probe("engine.hung_disk");
   // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a
   // slot. It may need no file, so it gets time to finish, unless spills block every compute thread.
@@ -387,11 +397,11 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
-  answer->set_is_leaving(
-      is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
-      environment_.clock->get_time() < job.counters->retired_until ||
-      (!call.invite().lists_entries() &&
-       host_.get_admission_queue().count_granted(JobPhase::kExclusiveAnalysis) > 0));
+  answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
+                         environment_.clock->get_time() < job.counters->retired_until);
+  if (const wire::AnalysisProgress& analysis = jobs_.at(call.job_id()).analysis;
+      is_further_advanced(analysis, call.invite().analysis()))
+    *answer->mutable_analysis() = analysis;
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 
@@ -442,11 +452,13 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
       [=, puzzle = job->prepared,
        entries = job->log->list_trace_entries(query.history_id(), query.layer().step())] {
         capture_failure([&] {
-          std::string_view input = query.run();
-          const Run run = parse_run(input);
-          std::vector<KeyWord> keys;
-          decode_slice({run.chunks, run.payload}, puzzle->space->get_key_word_count(), keys);
-          *unreadable_entries = find_trace_keys(entries, query.layer(), keys, *puzzle, *answer);
+          LayerQuery lookup{query.layer(), query.max_goal_count(), {}};
+          if (std::string_view input = query.run(); !input.empty()) {
+            const Run run = parse_run(input);
+            decode_slice({run.chunks, run.payload}, puzzle->space->get_key_word_count(),
+                         lookup.keys);
+          }
+          *unreadable_entries = find_trace_keys(entries, lookup, *puzzle, *answer);
         });
       },
       [answer, unreadable_entries, reply, log = job->log, counters = job->counters,

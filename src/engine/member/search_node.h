@@ -72,8 +72,6 @@ class SearchNode {
 
   using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id)>;
   void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
-  // `handler` runs at each check_disk that finds the disk hung.
-  void set_hang_handler(std::function<void()> handler) { handle_hang_ = std::move(handler); }
   void set_readiness_check(std::function<bool(NodeId)> is_ready) {
     is_node_ready_ = std::move(is_ready);
   }
@@ -90,10 +88,12 @@ class SearchNode {
     std::shared_ptr<MemberJob> shared;
     std::optional<NodeId> driver_id;
     std::map<NodeId, wire::Invite> invites;  // The latest one of each driver.
+    wire::AnalysisProgress analysis;         // The furthest of any invitation.
   };
 
   void read_files();
   NodeResources plan_attempt_resources(const wire::Invite& invite);
+  void record_analysis_progress(const std::string& job_id, const wire::AnalysisProgress& analysis);
   void handle_message(NodeId sender, std::string message);
   void handle_copy_part(NodeId sender, wire::CopyPart part);
   void handle_relayed_frame(std::string message);
@@ -114,7 +114,6 @@ class SearchNode {
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.
-  std::function<void()> handle_hang_ = [] {};
   LeaveHandler handle_leave_;
   std::function<bool(NodeId)> is_node_ready_ = [](NodeId) { return true; };
   std::map<NodeId, Duration> absence_times_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "puzzle/component_hash.h"
+
 namespace neroli {
 
 std::uint64_t get_sum(const SumList& sums, int index) {
@@ -48,6 +50,15 @@ void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
   count.set_position_count(add_position_counts(count.position_count(), position_count));
 }
 
+void add_component_sums(SumList& sums, std::span<const std::uint64_t> other_sums) {
+  if (std::ssize(other_sums) > sums.size()) sums.Resize(static_cast<int>(other_sums.size()), 0);
+  merge_component_sums({sums.mutable_data(), other_sums.size()}, other_sums);
+}
+
+std::span<const std::uint64_t> get_span(const SumList& sums) {
+  return {sums.data(), static_cast<std::size_t>(sums.size())};
+}
+
 std::uint64_t merge_pruned_lengths(std::uint64_t left, std::uint64_t right) {
   return left == 0 || right == 0 ? left + right : std::min(left, right);
 }
@@ -91,6 +102,9 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
       std::max(summary.thread_wait_microseconds(), later.thread_wait_microseconds()));
   summary.set_min_pruned_length(
       merge_pruned_lengths(summary.min_pruned_length(), later.min_pruned_length()));
+  add_component_sums(*summary.mutable_component_sums(), get_span(later.component_sums()));
+  if (later.has_optimal_solutions())
+    *summary.mutable_optimal_solutions() = later.optimal_solutions();
   if (later.has_bound_plan()) *summary.mutable_bound_plan() = later.bound_plan();
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (!summary.has_representation_error() && later.has_representation_error()) {
@@ -106,9 +120,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
   summary.mutable_samples()->MergeFrom(later.samples());
   summary.set_source_count(summary.source_count() + later.source_count());
-  add_selected_keys(
-      summary, {later.selected_keys().data(), static_cast<std::size_t>(later.selected_keys_size())},
-      later.goal_delay());
+  add_selected_keys(summary, get_span(later.selected_keys()), later.goal_delay());
   summary.mutable_added_members()->MergeFrom(later.added_members());
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());

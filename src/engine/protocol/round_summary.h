@@ -56,6 +56,10 @@ std::uint64_t add_position_counts(std::uint64_t left, std::uint64_t right);
 void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
                      std::uint64_t position_count);
 
+// Merges the sums of two ComponentHashers, of which either can be empty.
+void add_component_sums(SumList& sums, std::span<const std::uint64_t> other_sums);
+std::span<const std::uint64_t> get_span(const SumList& sums);
+
 // Returns the lesser value of min_pruned_length, where 0 stands for none.
 std::uint64_t merge_pruned_lengths(std::uint64_t left, std::uint64_t right);
 

@@ -57,12 +57,13 @@ void branch_history(wire::SearchState& state, std::uint64_t branch_id) {
 
 std::uint64_t compute_job_digest(const wire::Invite& invite) {
   const stored::JobOptions& options = invite.options();
-  const std::array<std::uint64_t, 6> fields{
+  const std::array<std::uint64_t, 7> fields{
       XXH3_64bits(invite.canonical_puzzle().data(), invite.canonical_puzzle().size()),
       options.max_positions(),
       options.representation(),
       options.find_hardest_start() ? 1U : 0U,
       options.solution_only() ? 1U : 0U,
+      options.analyze() ? 1U : 0U,
       options.method()};
   return XXH3_64bits(fields.data(), sizeof(fields));
 }

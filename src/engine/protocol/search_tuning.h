@@ -88,6 +88,9 @@ struct SearchTuning {
   Duration stall_timeout = std::chrono::seconds(10);
   // A suspected node stays out for this long, doubled with each further suspicion.
   Duration min_exclusion = std::chrono::seconds(4);
+  // The driver tests the removals of an analysis on one thread, until they have this many
+  // positions.
+  std::uint64_t max_local_removal_positions = 400'000;
 
   // Runs spill beyond this, even if the accountant has more memory.
   std::optional<std::uint64_t> run_memory_bytes;

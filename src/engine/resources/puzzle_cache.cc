@@ -12,6 +12,11 @@ PreparedPuzzle::PreparedPuzzle(const std::string& canonical_puzzle,
       catalog(puzzle, space, accountant, table_budget),
       bounds(puzzle, *space, accountant) {}
 
+const ComponentHashFunction& PreparedPuzzle::get_hash_function() {
+  std::call_once(hash_function_flag_, [this] { hash_function_.emplace(puzzle); });
+  return hash_function_.value();
+}
+
 std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& canonical_puzzle,
                                                             const MemoryAccountant& accountant) {
   const std::scoped_lock lock(mutex_);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include "puzzle/component_hash.h"
 #include "search/bounds/bound_catalog.h"
 #include "search/representation_catalog.h"
 
@@ -23,10 +24,16 @@ struct PreparedPuzzle {
                                       stop_token);
   }
 
+  const ComponentHashFunction& get_hash_function();
+
   const Puzzle puzzle;
   const std::shared_ptr<const PositionSpace> space;
   RepresentationCatalog catalog;
   BoundCatalog bounds;
+
+ private:
+  std::once_flag hash_function_flag_;
+  std::optional<ComponentHashFunction> hash_function_;
 };
 
 // Lets all users of one puzzle on a node share its representations' tables. Thread-safe.

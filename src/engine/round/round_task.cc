@@ -86,6 +86,7 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   wire::RoundSummary& summary = result.summary;
   SumList& counters = *summary.mutable_counters();
   add_sum(counters, kGoalCounter, output.goal_count);
+  add_component_sums(*summary.mutable_component_sums(), output.component_sums);
   add_sum(counters, kSuccessorCounter, output.successor_count);
   add_sum(counters, kExpandedRecordCounter, output.expanded_record_count);
   add_sum(counters, kPendingRecordCounter, output.pending_record_count);

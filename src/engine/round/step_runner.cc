@@ -151,7 +151,12 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.ends_at_goal = input.step_options.ends_at_goal;
   step.bound = bound;
   step.move_limit = input.step_options.move_limit;
+  std::optional<ComponentHasher> hasher;
+  if (input.step_options.hashed_positions != wire::HASHED_POSITIONS_NONE)
+    step.hasher = &hasher.emplace(input.context->prepared->get_hash_function());
+  step.hashes_all_positions = input.step_options.hashed_positions == wire::HASHED_POSITIONS_ALL;
   StepOutput output = run_stoppable_step(input, std::move(step));
+  if (hasher) output.component_sums = hasher->get_sums();
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;
 }

@@ -32,4 +32,12 @@ std::vector<KeyWord> subtract_keys(std::span<const KeyWord> left, std::span<cons
   return filter_keys(left, right, key_word_count, false);
 }
 
+std::optional<std::size_t> find_key_index(std::span<const KeyWord> keys,
+                                          std::span<const KeyWord> key) {
+  const std::size_t offset = count_words_below(keys, key.size(), key.data());
+  if (offset == keys.size() || !are_keys_equal(&keys[offset], key.data(), key.size()))
+    return std::nullopt;
+  return offset / key.size();
+}
+
 }  // namespace neroli

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,5 +14,8 @@ std::vector<KeyWord> intersect_keys(std::span<const KeyWord> left, std::span<con
                                     std::size_t key_word_count);
 std::vector<KeyWord> subtract_keys(std::span<const KeyWord> left, std::span<const KeyWord> right,
                                    std::size_t key_word_count);
+// Returns the index of `key`, counted in keys.
+std::optional<std::size_t> find_key_index(std::span<const KeyWord> keys,
+                                          std::span<const KeyWord> key);
 
 }  // namespace neroli

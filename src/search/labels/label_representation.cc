@@ -95,6 +95,21 @@ class LabelRepresentation final : public Representation {
     return found_keys;
   }
 
+  void visit_goal_keys(const Run& run, std::uint64_t depth,
+                       const KeyVisitor& visit) const override {
+    LabelTable<Label> table;
+    for (const Chunk& chunk : run.chunks) {
+      const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
+      for (const Label& label : table.labels) {
+        for (GoalMask goals = match_goals(*automaton, label); goals != 0; goals &= goals - 1) {
+          visit_goal_positions(
+              *automaton, label.key, label.get_view(depth), goals & -goals,
+              [&](const Position& position) { visit(space_->encode_position(position)); });
+        }
+      }
+    }
+  }
+
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t depth) const override {
     std::optional<Position> smallest;
     LabelTable<Label> table;

@@ -70,7 +70,7 @@ class BucketProcessor {
 
   // Returns false if buckets remain, because the automaton is nearly full.
   bool process_buckets(LabelTask& task) {
-    retirer_.begin_step(task.input.depth, task.input.collect_goals, task.output);
+    retirer_.begin_step(task.input, task.output);
     remote_candidates_.clear();
     while (const std::optional<KeyWord> prefix = find_first_prefix(task.records)) {
       load_bucket(task, *prefix, task.records);

@@ -123,6 +123,30 @@ Position find_nearest_position(const ColumnAutomaton& automaton, RecordKey key,
   return convert_to_position(cars);
 }
 
+void visit_goal_positions(const ColumnAutomaton& automaton, RecordKey key, LabelView label,
+                          GoalMask term, const std::function<void(const Position&)>& visit) {
+  const LabelLayout& layout = automaton.get_layout();
+  // `slack` is what the remaining columns must cost beyond their least costs.
+  const auto visit_columns = [&](const auto& self, std::size_t column, const PartialPosition& cars,
+                                 int slack) -> void {
+    if (column == layout.columns.size()) {
+      if (slack == 0) visit(convert_to_position(cars));
+      return;
+    }
+    const KeyedLane& lane = layout.columns[column];
+    const ColumnState& state = automaton.get_state(label.states[column]);
+    const Cost min_cost = find_min_goal_cost(lane, state, term);
+    for (std::size_t index = 0; index < state.placement_count; ++index) {
+      const Cost cost = get_goal_cost(lane, state, index, term);
+      if (cost == kInfiniteCost || cost - min_cost > slack) continue;
+      self(self, column + 1, extend_position(cars, lane, state.component->placements[index]),
+           slack - (cost - min_cost));
+    }
+  };
+  const int least_depth = compute_goal_depth(automaton, label, term);
+  if (least_depth <= 0) visit_columns(visit_columns, 0, layout.decode_rows(key), -least_depth);
+}
+
 // Dynamic programming over the columns, on the greatest depth that each label can still give.
 // Partial positions that agree in those have the same completions, so only the smallest is kept.
 std::optional<Position> find_smallest_position(const ColumnAutomaton& automaton, RecordKey key,

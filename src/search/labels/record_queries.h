@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "search/labels/column_automaton.h"
@@ -42,6 +43,10 @@ int compute_goal_depth(const ColumnAutomaton& automaton, LabelView label, GoalMa
 // Returns the smallest of the positions that have that depth. Every position satisfies term 0.
 Position find_nearest_position(const ColumnAutomaton& automaton, RecordKey key,
                                const StateId* states, GoalMask term);
+
+// Visits the positions that satisfy `term`, and to which `label` gives the depth 0.
+void visit_goal_positions(const ColumnAutomaton& automaton, RecordKey key, LabelView label,
+                          GoalMask term, const std::function<void(const Position&)>& visit);
 
 // Returns the smallest position whose least depth over `labels` is 0.
 std::optional<Position> find_smallest_position(const ColumnAutomaton& automaton, RecordKey key,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "search/labels/depth_counter.h"
+#include "search/labels/record_hasher.h"
 #include "search/labels/record_queries.h"
 #include "search/labels/tombstone_list.h"
 #include "search/step/depth_stepper.h"
@@ -29,11 +30,11 @@ class RecordRetirer {
         counter_(create_depth_counter(automaton)) {}
 
   // Continues the counts of `output`.
-  void begin_step(std::uint64_t depth, bool collects_goals, const StepOutput& output) {
-    depth_ = depth;
-    collects_goals_ = collects_goals;
+  void begin_step(const StepInput& input, const StepOutput& output) {
+    input_ = &input;
+    depth_ = input.depth;
     const auto max_age = static_cast<std::uint64_t>(automaton_.get_layout().diameter) + 1;
-    first_depth_ = -static_cast<int>(std::min(depth, max_age));
+    first_depth_ = -static_cast<int>(std::min(depth_, max_age));
     histogram_ = output.position_counts;
     histogram_.resize(2 - first_depth_);
     goal_count_ = output.goal_count;
@@ -98,6 +99,8 @@ class RecordRetirer {
       next_view += records_.emplace_back(table_.remove_record(label.key, depth_, next_view)).size();
       tombstones_.add_key(label.key, max_depth);
       if (const GoalMask goals = match_goals(automaton_, label)) record_goals(label, goals);
+      if (input_->hashes_all_positions)
+        hasher_.hash_record(label.key, label.states.data(), std::nullopt, *input_);
     }
     counter_->count_records(records_, first_depth_, histogram_);
   }
@@ -105,7 +108,9 @@ class RecordRetirer {
   void record_goals(const Label& label, GoalMask goals) {
     goal_count_ =
         add_counts(goal_count_, count_goal_positions(automaton_, label.states.data(), goals));
-    for (; collects_goals_ && goals != 0; goals &= goals - 1) {
+    if (input_->hasher != nullptr && !input_->hashes_all_positions)
+      hasher_.hash_record(label.key, label.states.data(), goals, *input_);
+    for (; input_->collect_goals && goals != 0; goals &= goals - 1) {
       Label goal_label{label.states, 0, 0, 0, 0, label.key};
       automaton_.convert_to_goal_states(goal_label.states, goals & -goals);
       goal_labels_.push_back(goal_label);
@@ -145,7 +150,8 @@ class RecordRetirer {
   TombstoneList<Label>& tombstones_;
   std::unique_ptr<DepthCounter> counter_;
   std::uint64_t depth_ = 0;
-  bool collects_goals_ = false;
+  const StepInput* input_ = nullptr;
+  RecordHasher hasher_{automaton_};
   int first_depth_ = 0;  // Of histogram_, relative to depth_.
   std::vector<std::uint64_t> histogram_;
   std::uint64_t goal_count_ = 0;

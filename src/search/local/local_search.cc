@@ -16,12 +16,6 @@ constexpr std::size_t kLocalScratchBytes = std::size_t{2} << 20;
 // Memory is reserved whenever a step has written this much.
 constexpr std::uint64_t kLimitCheckBytes = std::uint64_t{256} << 10;
 
-std::uint64_t count_run_bytes(const std::vector<OwnedRun>& runs) {
-  std::uint64_t byte_count = 0;
-  for (const OwnedRun& owned : runs) byte_count += sizeof(OwnedRun) + owned.run.get_byte_count();
-  return byte_count;
-}
-
 }  // namespace
 
 LocalSearch::LocalSearch(std::shared_ptr<const PositionSpace> space, LocalSearchLimits limits)
@@ -113,12 +107,8 @@ bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {
   // A reply holds its reservation only briefly, and this search cannot spill.
   constexpr std::chrono::seconds kReservationTimeout(5);
   const MemoryAccountant& accountant = limits_.memory_accountant;
-  std::optional<MemoryReservation> grant =
+  const std::optional<MemoryReservation> grant =
       accountant.reserve_bytes_waiting(byte_count, kReservationTimeout, limits_.stop_token);
-  if (!grant && limits_.may_use_headroom &&
-      reservation_.get_byte_count() + byte_count + accountant.get_headroom_bytes() <=
-          accountant.get_capacity_bytes())
-    grant = accountant.try_reserve_bytes(byte_count, MemoryClass::kTransient);
   if (grant) {
     reservation_.set_byte_count(reservation_.get_byte_count() + byte_count);
   } else {

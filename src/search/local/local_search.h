@@ -23,9 +23,6 @@ struct LocalSearchLimits {
   // The candidates of a depth can repeat each position hundreds of times. They are merged at this
   // size, and again whenever it has doubled. The output of a merge in progress is not reserved.
   std::uint64_t merge_threshold_bytes = std::numeric_limits<std::uint64_t>::max();
-  // The search may then have as much as the accountant grants to a sole user. What others hold
-  // comes out of the headroom.
-  bool may_use_headroom = false;
 };
 
 enum class LocalSearchState : std::uint8_t {

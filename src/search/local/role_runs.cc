@@ -6,6 +6,12 @@
 
 namespace neroli {
 
+std::uint64_t count_run_bytes(std::span<const OwnedRun> runs) {
+  std::uint64_t byte_count = 0;
+  for (const OwnedRun& owned : runs) byte_count += sizeof(OwnedRun) + owned.run.get_byte_count();
+  return byte_count;
+}
+
 void move_runs(std::vector<OwnedRun>& source, std::vector<OwnedRun>& destination) {
   std::ranges::move(source, std::back_inserter(destination));
   source.clear();

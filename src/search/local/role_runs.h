@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "search/step/depth_stepper.h"
@@ -8,6 +9,8 @@ namespace neroli {
 
 // The runs of a search that is entirely in memory, between two steps.
 using RoleRuns = RoleArray<std::vector<OwnedRun>>;
+
+std::uint64_t count_run_bytes(std::span<const OwnedRun> runs);
 
 // Appends `source` to `destination`, and empties it.
 void move_runs(std::vector<OwnedRun>& source, std::vector<OwnedRun>& destination);

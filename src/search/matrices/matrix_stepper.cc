@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "search/matrices/matrix_kernel.h"
+#include "search/matrices/record_hasher.h"
 #include "search/runs/record_run.h"
 
 namespace neroli {
@@ -258,9 +259,14 @@ class MatrixStepper final : public DepthStepper {
                         std::back_inserter(task.output.sample_keys));
     }
     task.output.goal_count += completed.goal_count;
-    if (completed.goal_count == 0 || !(task.input.collect_goals || task.input.find_smallest_goal))
+    ComponentHasher* const hasher = task.input.hasher;
+    if (task.input.hashes_all_positions) record_hasher_.hash_record(visit.matrix, record, *hasher);
+    const bool hashes_goals = hasher != nullptr && !task.input.hashes_all_positions;
+    if (completed.goal_count == 0 ||
+        !(task.input.collect_goals || task.input.find_smallest_goal || hashes_goals))
       return;
     const PanelRecord goals = select_goals(visit, record, scratch_);
+    if (hashes_goals) record_hasher_.hash_record(visit.matrix, goals, *hasher);
     if (task.input.collect_goals) write_record(task.goal_writer, visit.matrix, goals, task);
     if (task.input.find_smallest_goal)
       keep_smallest_position(plan_, visit.matrix, goals, task.smallest_goal);
@@ -316,6 +322,7 @@ class MatrixStepper final : public DepthStepper {
   std::size_t trimmed_bytes_ = 0;  // The scratch memory at the last malloc_trim.
   BandBuilder builder_;
   MatrixScratch scratch_;
+  RecordHasher record_hasher_{plan_};
   PartitionMap listed_map_;
   std::vector<std::uint32_t> band_owners_;
   SuccessorBuffer successors_;

@@ -257,6 +257,9 @@ class BlockStepper final : public DepthStepper {
     const auto [successors, goal_keys, implicit_counts] =
         generator_->expand_keys(batch_keys_.get_words());
     const std::size_t parent_count = batch_keys_.get_size() / key_word_count_;
+    if (task.input.hasher != nullptr)
+      hash_positions(task.input.hashes_all_positions ? batch_keys_.get_words() : goal_keys,
+                     task.input);
     batch_keys_.clear();
     goal_keys_.append_words(goal_keys);
     add_implicit_positions(implicit_counts, task);
@@ -264,6 +267,23 @@ class BlockStepper final : public DepthStepper {
     // A key can stand for hundreds of goals.
     if (!implicit_counts.empty() && goal_keys_.get_size() > block_key_count_ * key_word_count_)
       record_goals(task);
+  }
+
+  // Implicit goals have keys of their own, but other implicit positions do not.
+  void hash_positions(std::span<const KeyWord> keys, const StepInput& input) const {
+    const Reduction* const reduction =
+        input.hashes_all_positions ? space_->get_reduction() : nullptr;
+    for (; !keys.empty(); keys = keys.subspan(key_word_count_)) {
+      Position position = space_->decode_key(keys.first(key_word_count_));
+      input.hasher->add_position(position);
+      if (reduction == nullptr) continue;
+      const CellIndex stored_anchor = position[reduction->piece_index];
+      for (const ImplicitAnchor& implicit : reduction->anchors) {
+        if (implicit.entrance != stored_anchor) continue;
+        position[reduction->piece_index] = implicit.anchor;
+        input.hasher->add_position(position);
+      }
+    }
   }
 
   static void add_implicit_positions(std::span<const std::uint64_t> counts, Task& task) {

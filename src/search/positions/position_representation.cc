@@ -53,6 +53,21 @@ class PositionRepresentation : public Representation {
     return found_keys;
   }
 
+  void visit_goal_keys(const Run& run, std::uint64_t /*depth*/,
+                       const KeyVisitor& visit) const override {
+    std::vector<KeyWord> keys;
+    decode_slice({run.chunks, run.payload}, key_word_count_, keys);
+    const std::unique_ptr<MoveGenerator> generator = space_->create_move_generator();
+    const std::size_t batch_size = generator->get_max_batch_size() * key_word_count_;
+    generator->set_successor_sink(batch_size, [](std::span<KeyWord> /*successors*/) {});
+    for (std::size_t offset = 0; offset < keys.size(); offset += batch_size) {
+      const auto batch =
+          std::span(keys).subspan(offset, std::min(batch_size, keys.size() - offset));
+      visit(space_->get_reduction() == nullptr ? generator->find_goal_keys(batch)
+                                               : generator->expand_keys(batch).goal_keys);
+    }
+  }
+
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
     std::vector<KeyWord> keys;
     decode_slice({run.chunks, run.payload}, key_word_count_, keys);
@@ -122,8 +137,7 @@ class WeightedRepresentation final : public PositionRepresentation {
     const std::span<const KeyWord> found = sort_unique_keys(found_keys, word_count);
     std::vector<KeyWord> result;
     for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-      const std::size_t match = count_words_below(found, word_count, &stored_keys[offset]);
-      if (match < found.size() && are_keys_equal(&found[match], &stored_keys[offset], word_count)) {
+      if (find_key_index(found, std::span(stored_keys).subspan(offset, word_count))) {
         std::ranges::copy(keys.subspan(offset, word_count), std::back_inserter(result));
       }
     }

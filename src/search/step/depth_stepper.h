@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "puzzle/component_hash.h"
 #include "search/bounds/lower_bound.h"
 #include "search/runs/run.h"
 #include "search/runs/run_role.h"
@@ -31,6 +32,9 @@ struct StepInput {
   bool is_depth_queried = true;
   bool collect_goals = false;   // Write the goal positions in kGoalRole.
   bool collect_sample = false;  // Fill StepOutput::sample_keys.
+  // If not null, it receives each goal position that the step counts, or each position.
+  ComponentHasher* hasher = nullptr;
+  bool hashes_all_positions = false;
   // A step whose output exceeds the limit passes lists of it to the function, which empties them.
   std::uint64_t output_byte_limit = std::numeric_limits<std::uint64_t>::max();
   std::function<void(RunRole, std::vector<OwnedRun>&)> drain_runs = nullptr;
@@ -66,6 +70,7 @@ struct StepOutput {
   std::uint64_t first_counted_depth = 0;
   std::vector<std::uint64_t> position_counts;
   std::uint64_t goal_count = 0;
+  std::vector<std::uint64_t> component_sums;  // The owner of StepInput::hasher sets them.
   // Later steps can still count positions of this many depths, up to the step's own.
   std::uint64_t unfinished_depth_count = 0;
   // Their number. Only with has_position_limit and ends_at_goal.

@@ -23,6 +23,7 @@ using RunVisitor = std::function<void(const Run&)>;
 using RunSource = std::function<void(const RunFilter&, const RunVisitor&)>;
 using NeighborVisitor =
     std::function<void(KeyWord prefix, std::span<const std::uint32_t> neighbors)>;
+using KeyVisitor = std::function<void(std::span<const KeyWord> keys)>;
 
 // Defines the records that partition one puzzle's positions. The engine moves, spills and recovers
 // runs of records by their prefixes alone. Single positions cross this interface as keys of the
@@ -49,6 +50,12 @@ class Representation {
   [[nodiscard]] virtual std::vector<KeyWord> find_keys(std::span<const KeyWord> keys,
                                                        std::uint64_t depth,
                                                        const RunSource& source) const = 0;
+
+  // Passes the goal positions that have `depth` by `run` to `visit`, in any order and number of
+  // times. It can add goals of smaller depths, and a weighted search adds those of every delay.
+  // Precondition: `run` was in kPreviousRole after step `depth`.
+  virtual void visit_goal_keys(const Run& run, std::uint64_t depth,
+                               const KeyVisitor& visit) const = 0;
 
   // Returns the smallest of the positions that have `depth` by `run`, or an empty key if there is
   // none. Precondition: `run` was in kPreviousRole after step `depth`.

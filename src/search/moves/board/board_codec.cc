@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <iterator>
+#include <boost/container/small_vector.hpp>
 
 #include "search/moves/board/board_layout.h"
 
@@ -81,26 +81,31 @@ void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) co
 Position BoardLayout::read_position(std::span<const KeyWord> key) const {
   Position position(piece_count);
   Bitboard covered_cells;
-  std::vector<int> bits;
+  // An analysis decodes every goal position, so this neither allocates nor branches per cell.
+  boost::container::small_vector<int, 64> buffer(piece_count + 1, boost::container::default_init);
   for (const BoardClass& board_class : classes) {
-    bits.clear();
+    int* end = buffer.data();
     for (const KeyField& field : board_class.rank_fields) {
-      bits.push_back(board_class.decode_anchor(field.read_value(key)));
+      *end++ = board_class.decode_anchor(field.read_value(key));
     }
+    const int* const max_end = buffer.data() + board_class.piece_indices.size();
+    const auto add_bit_if = [&](int bit, bool is_anchor) {
+      *end = bit;
+      end += static_cast<int>(is_anchor) & static_cast<int>(end < max_end);
+    };
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       const KeyWord value = bitmap.field.read_value(key);
-      visit_bitmap_cells(bitmap, is_bit_sliced ? Bitboard{} : covered_cells,
-                         [&](int bit, int field_bit) {
-                           if (((value >> field_bit) & 1) != 0) bits.push_back(bit);
-                         });
+      visit_bitmap_cells(
+          bitmap, is_bit_sliced ? Bitboard{} : covered_cells,
+          [&](int bit, int field_bit) { add_bit_if(bit, ((value >> field_bit) & 1) != 0); });
     }
     if (!board_class.empty_cell_fields.empty()) {
       for (const KeyField& field : board_class.empty_cell_fields) {
         covered_cells.set_bit(board_class.anchor_bits[field.read_value(key)]);
       }
-      std::ranges::remove_copy_if(board_class.anchor_bits, std::back_inserter(bits),
-                                  [&](int bit) { return covered_cells.has_bit(bit); });
+      for (const int bit : board_class.anchor_bits) add_bit_if(bit, !covered_cells.has_bit(bit));
     }
+    const std::span<const int> bits(buffer.data(), end);
     for (std::size_t index = 0; index < bits.size(); ++index) {
       position[board_class.piece_indices[index]] = cell_by_bit[bits[index]];
     }

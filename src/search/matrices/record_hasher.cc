@@ -1,0 +1,51 @@
+#include "search/matrices/record_hasher.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace neroli {
+
+void RecordHasher::hash_record(MatrixIndex matrix, const PanelRecord& record,
+                               ComponentHasher& hasher) {
+  const ComponentHashFunction& function = hasher.get_function();
+  const std::size_t term_count = function.get_term_count();
+  const MatrixBand band = plan_.find_band(matrix / kMatricesPerBand);
+  const MatrixLayout layout = band.get_layout();
+  for (const Side side : kSides) {
+    flags_[side].assign(layout.pitches[side], 0);
+    terms_[side].resize(std::max(terms_[side].size(), layout.pitches[side] * term_count));
+  }
+  const auto get_terms = [&](Side side, std::uint32_t line) {
+    const HashTerms terms(&terms_[side][line * term_count], term_count);
+    if (std::exchange(flags_[side][line], 1) != 0) return terms.data();
+    const std::uint32_t parity = get_side_parity(matrix, side);
+    word_.clear();
+    plan_.graph.append_path(band.node, side, parity, band.strips[side].first_ranks[parity] + line,
+                            word_);
+    std::ranges::fill(terms, 0);
+    for (const ItemIndex index : word_) {
+      const Item& item = plan_.board.get_item(index);
+      if (plan_.board.is_piece(item)) function.add_piece(item.class_index, item.anchor, terms);
+    }
+    return terms.data();
+  };
+  const std::uint32_t pitch = layout.pitches[kPrefixSide];
+  const std::uint32_t* words = record.words.data();
+  for (const std::uint32_t& header : record.headers) {
+    const PanelRecord panel{{&header, 1},
+                            {words, static_cast<std::size_t>(std::popcount(header % kHeaderUnit))}};
+    words += panel.words.size();
+    const std::uint32_t panel_index = header / kHeaderUnit;
+    const std::uint32_t first_column = panel_index / pitch * kPanelBitCount;
+    column_terms_.clear();
+    panel.visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+      for (; word != 0; word &= word - 1) {
+        column_terms_.push_back(get_terms(
+            kSuffixSide, first_column + (first_address % kPanelBitCount) + std::countr_zero(word)));
+      }
+    });
+    hasher.add_positions(get_terms(kPrefixSide, panel_index % pitch), column_terms_);
+  }
+}
+
+}  // namespace neroli
