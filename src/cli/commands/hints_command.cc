@@ -12,6 +12,8 @@
 #include "cli/files.h"
 #include "cli/terminal.h"
 #include "design/hints/hint_table.h"
+#include "design/hints/nearby_hints.h"
+#include "node/machine_limits.h"
 #include "puzzle/position.h"
 #include "search/local/local_search.h"
 #include "storage/sqlite_database.h"
@@ -60,17 +62,35 @@ std::uint64_t choose_page_bytes(const std::vector<PuzzleEntry>& entries) {
   return std::min(page_bytes, kMaxPageBytes);
 }
 
-// Returns the number of rows. Throws InputError unless the entries fit in one table.
-std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
+void check_distinct_names(const std::vector<PuzzleEntry>& entries) {
   std::set<std::string_view> names;
-  std::uint64_t row_count = 0;
+  for (const PuzzleEntry& entry : entries) {
+    if (names.insert(entry.name).second) continue;
+    throw InputError(
+        fmt::format("{}: an earlier puzzle also has the name {}, which is the key of its hints",
+                    format_entry_source(entry), quote_text(entry.name)));
+  }
+}
+
+[[noreturn]] void reject_search_memory(const PuzzleEntry& entry, std::uint64_t max_bytes,
+                                       std::string_view advice) {
+  throw InputError(fmt::format("{}: the search for hints exceeds its memory limit of {}; {}",
+                               format_entry_source(entry), format_byte_count(max_bytes), advice));
+}
+
+[[noreturn]] void reject_file_size(const PuzzleEntry& entry, std::uint64_t max_row_count,
+                                   std::string_view advice) {
+  throw InputError(fmt::format(
+      "{}: the puzzle has more than {} positions, so the hints would exceed their limit of {}; {}",
+      format_entry_source(entry), format_count(max_row_count), format_byte_count(kMaxHintFileBytes),
+      advice));
+}
+
+// Throws InputError unless all positions of the entries fit in one table.
+void check_position_counts(const std::vector<PuzzleEntry>& entries) {
+  constexpr std::string_view kAdvice = "select fewer positions with --within";
   std::uint64_t free_bytes = kMaxHintFileBytes;
   for (const PuzzleEntry& entry : entries) {
-    if (!names.insert(entry.name).second) {
-      throw InputError(
-          fmt::format("{}: an earlier puzzle also has the name {}, which is the key of its hints",
-                      format_entry_source(entry), quote_text(entry.name)));
-    }
     const Puzzle& puzzle = entry.parsed->puzzle;
     const std::uint64_t row_bytes = measure_row_bytes(entry);
     LocalSearch search(create_position_space(puzzle),
@@ -78,24 +98,15 @@ std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
                         .memory_accountant = MemoryAccountant(kMaxHintSearchBytes),
                         .merge_threshold_bytes = kCommandMergeThresholdBytes});
     const bool is_solvable = !collect_goal_keys(search).empty();
-    if (search.get_state() == LocalSearchState::kMemoryLimit) {
-      throw InputError(fmt::format("{}: the search for hints exceeds its memory limit of {}",
-                                   format_entry_source(entry),
-                                   format_byte_count(kMaxHintSearchBytes)));
-    }
-    if (search.get_state() != LocalSearchState::kComplete) {
-      throw InputError(fmt::format(
-          "{}: the puzzle has more than {} positions, so the hints would exceed their limit of {}",
-          format_entry_source(entry), format_count(free_bytes / row_bytes),
-          format_byte_count(kMaxHintFileBytes)));
-    }
+    if (search.get_state() == LocalSearchState::kMemoryLimit)
+      reject_search_memory(entry, kMaxHintSearchBytes, kAdvice);
+    if (search.get_state() != LocalSearchState::kComplete)
+      reject_file_size(entry, free_bytes / row_bytes, kAdvice);
     if (!is_solvable) {
       print_warning(format_entry_source(entry) + ": no goal is reachable, so moves_left is NULL");
     }
-    row_count += search.get_position_count();
     free_bytes -= search.get_position_count() * row_bytes;
   }
-  return row_count;
 }
 
 void insert_puzzles(sqlite3* database, const std::vector<PuzzleEntry>& entries) {
@@ -117,50 +128,118 @@ void insert_puzzles(sqlite3* database, const std::vector<PuzzleEntry>& entries) 
   }
 }
 
-void insert_hints(sqlite3* database, const std::vector<PuzzleEntry>& entries,
-                  std::uint64_t row_count) {
-  constexpr std::uint64_t kRowsPerProgressUpdate = 50'000;
-  // Strings are bound as blobs, and no value is bound as NULL.
-  sqlite::Statement insertion(database,
-                              "INSERT INTO hints VALUES (CAST(? AS TEXT), CAST(? AS TEXT), "
-                              "NULLIF(?, -1), NULLIF(CAST(? AS TEXT), ''))");
-  std::uint64_t inserted_count = 0;
-  for (const PuzzleEntry& entry : entries) {
-    visit_hints(entry.parsed->puzzle, [&](const Hint& hint) {
-      const std::int64_t moves_left =
-          hint.moves_left ? static_cast<std::int64_t>(*hint.moves_left) : -1;
-      insertion.run_query([](sqlite::Row) {}, entry.name, hint.board, moves_left,
-                          hint.next_move.value_or(""));
-      if (++inserted_count % kRowsPerProgressUpdate != 0) return;
-      show_progress(
-          fmt::format("{} of {} positions", format_count(inserted_count), format_count(row_count)));
-    });
+// The rows of one puzzle. Inserting them in order fills the pages, and visits each only once.
+class HintRows {
+ public:
+  void add_hint(const Hint& hint) {
+    rows_.push_back({text_.size(),
+                     hint.moves_left ? static_cast<std::int32_t>(*hint.moves_left) : -1,
+                     static_cast<std::uint32_t>(hint.next_move.value_or("").size())});
+    board_size_ = hint.board.size();
+    text_.append(hint.board).append(hint.next_move.value_or(""));
   }
-  clear_progress();
+  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
+
+  void insert_rows(sqlite3* database, const std::string& name) {
+    // Strings are bound as blobs, and no value is bound as NULL.
+    sqlite::Statement insertion(database,
+                                "INSERT INTO hints VALUES (CAST(? AS TEXT), CAST(? AS TEXT), "
+                                "NULLIF(?, -1), NULLIF(CAST(? AS TEXT), ''))");
+    const std::string_view text = text_;
+    const auto get_board = [&](const Row& row) { return text.substr(row.offset, board_size_); };
+    std::ranges::sort(rows_, {}, get_board);
+    for (const Row& row : rows_) {
+      insertion.run_query([](sqlite::Row) {}, name, get_board(row), row.moves_left,
+                          text.substr(row.offset + board_size_, row.move_size));
+    }
+  }
+
+ private:
+  struct Row {
+    std::size_t offset = 0;  // Of its board, which its move follows.
+    std::int32_t moves_left = 0;
+    std::uint32_t move_size = 0;
+  };
+
+  std::string text_;
+  std::size_t board_size_ = 0;  // All boards of a puzzle have the same size.
+  std::vector<Row> rows_;
+};
+
+void visit_selected_hints(const PuzzleEntry& entry, std::uint32_t max_distance,
+                          std::uint64_t max_row_count, const ParallelContext& threads,
+                          const std::function<void(const Hint&)>& visit) {
+  constexpr std::string_view kAdvice = "lower --within";
+  static const std::uint64_t kMaxBytes = detect_machine_limits().memory_bytes / 2;
+  try {
+    if (!visit_nearby_hints(entry.parsed->puzzle,
+                            {max_distance, max_row_count, MemoryAccountant(kMaxBytes)}, threads,
+                            visit))
+      reject_file_size(entry, max_row_count, kAdvice);
+  } catch (const SearchMemoryError&) {
+    reject_search_memory(entry, kMaxBytes, kAdvice);
+  }
 }
 
-void write_hint_database(const std::vector<PuzzleEntry>& entries, std::uint64_t row_count,
-                         const ByteSink& write_bytes) {
-  const sqlite::Database database = sqlite::open_database(":memory:");
+// Returns the number of rows.
+std::uint64_t insert_hints(sqlite3* database, const std::vector<PuzzleEntry>& entries,
+                           std::optional<std::uint32_t> max_distance,
+                           const ParallelContext& threads) {
+  constexpr std::uint64_t kRowsPerProgressUpdate = 50'000;
+  std::uint64_t row_count = 0;
+  std::uint64_t free_bytes = kMaxHintFileBytes;
+  for (const PuzzleEntry& entry : entries) {
+    HintRows rows;
+    const auto add_hint = [&](const Hint& hint) {
+      rows.add_hint(hint);
+      if (++row_count % kRowsPerProgressUpdate == 0)
+        show_progress(fmt::format("{} positions", format_count(row_count)));
+    };
+    const std::uint64_t row_bytes = measure_row_bytes(entry);
+    max_distance
+        ? visit_selected_hints(entry, *max_distance, free_bytes / row_bytes, threads, add_hint)
+        : visit_hints(entry.parsed->puzzle, add_hint);
+    if (rows.get_row_count() == 0)
+      print_warning(format_entry_source(entry) + ": no goal is reachable, so it has no hints");
+    rows.insert_rows(database, entry.name);
+    free_bytes -= rows.get_row_count() * row_bytes;
+  }
+  clear_progress();
+  return row_count;
+}
+
+// Returns a database whose pages are one array, which can be written without a copy.
+sqlite::Database create_hint_database(std::uint64_t page_bytes) {
+  sqlite::Database database = sqlite::open_database(":memory:");
+  sqlite::check_result(database.get(), sqlite3_deserialize(database.get(), "main", nullptr, 0, 0,
+                                                           SQLITE_DESERIALIZE_RESIZEABLE |
+                                                               SQLITE_DESERIALIZE_FREEONCLOSE));
+  // The estimate of a row's size omits its move, and SQLite allocates less than 2 GiB.
+  sqlite3_int64 max_bytes = kMaxHintFileBytes * 15 / 8;
+  sqlite3_file_control(database.get(), "main", SQLITE_FCNTL_SIZE_LIMIT, &max_bytes);
   sqlite::execute_sql(database.get(),
                       fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = OFF; BEGIN; {}",
-                                  choose_page_bytes(entries), kHintSchema));
+                                  page_bytes, kHintSchema));
+  return database;
+}
+
+// Returns the number of rows.
+std::uint64_t write_hint_database(const std::vector<PuzzleEntry>& entries,
+                                  std::optional<std::uint32_t> max_distance,
+                                  const ByteSink& write_bytes) {
+  const sqlite::Database database = create_hint_database(choose_page_bytes(entries));
   insert_puzzles(database.get(), entries);
-  insert_hints(database.get(), entries, row_count);
+  std::uint64_t row_count = 0;
+  run_with_threads(max_distance ? detect_machine_limits().core_count : 1,
+                   [&](const ParallelContext& threads) {
+                     row_count = insert_hints(database.get(), entries, max_distance, threads);
+                   });
   sqlite::execute_sql(database.get(), "COMMIT");
-  // Pages can be half empty, and sqlite3_serialize fails at 2 GiB.
-  std::uint64_t page_count = 0;
-  sqlite::Statement(database.get(), "PRAGMA page_count").run_query([&](sqlite::Row row) {
-    page_count = row.get_integer(0);
-  });
-  if (page_count * choose_page_bytes(entries) > kMaxHintFileBytes) {
-    sqlite::execute_sql(database.get(), "VACUUM");
-  }
   sqlite3_int64 byte_count = 0;
-  const std::unique_ptr<void, decltype(&sqlite3_free)> bytes(
-      sqlite3_serialize(database.get(), "main", &byte_count, 0), sqlite3_free);
-  if (!bytes) throw std::bad_alloc();
-  write_bytes({static_cast<const char*>(bytes.get()), static_cast<std::size_t>(byte_count)});
+  const void* const bytes =
+      sqlite3_serialize(database.get(), "main", &byte_count, SQLITE_SERIALIZE_NOCOPY);
+  write_bytes({static_cast<const char*>(bytes), static_cast<std::size_t>(byte_count)});
+  return row_count;
 }
 
 }  // namespace
@@ -178,10 +257,15 @@ ExitStatus run_hints(const Options& options) {
                                 std::filesystem::absolute(options.output_path)) += suffix);
     check_output_is_no_input(options, journal_paths.back());
   }
-  const std::uint64_t row_count = count_hint_rows(entries);
-  replace_file(options.output_path,
-               std::bind_front(write_hint_database, std::cref(entries), row_count),
-               /*max_mode=*/0666);
+  check_distinct_names(entries);
+  if (!options.max_hint_distance) check_position_counts(entries);
+  std::uint64_t row_count = 0;
+  replace_file(
+      options.output_path,
+      [&](const ByteSink& write_bytes) {
+        row_count = write_hint_database(entries, options.max_hint_distance, write_bytes);
+      },
+      /*max_mode=*/0666);
   for (const std::filesystem::path& path : journal_paths) std::filesystem::remove(path);
   fmt::print("{}: {} positions\n", escape_for_terminal(options.output_path),
              format_count(row_count));

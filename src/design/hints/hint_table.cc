@@ -7,32 +7,11 @@
 #include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "puzzle/solution.h"
-#include "search/keys/key_array.h"
+#include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
 #include "search/local/local_search.h"
 
 namespace neroli {
-namespace {
-
-// Returns the smallest neighbor of `key` among the ascending `candidates`, which must have one.
-Position find_neighbor(const PositionSpace& space, MoveGenerator& generator,
-                       std::span<const KeyWord> key, std::span<const KeyWord> candidates) {
-  std::vector<KeyWord> neighbors;
-  const std::span<const KeyWord> successors = generator.expand_keys(key).successors;
-  for (std::size_t offset = 0; offset < successors.size(); offset += key.size()) {
-    const auto successor = successors.subspan(offset, key.size());
-    const auto rest =
-        candidates.subspan(count_words_below(candidates, key.size(), successor.data()));
-    if (!rest.empty() && are_keys_equal(rest.data(), successor.data(), key.size())) {
-      neighbors.insert(neighbors.end(), successor.begin(), successor.end());
-    }
-  }
-  CHECK(!neighbors.empty(), "none of {} successors is nearer to a goal",
-        successors.size() / key.size());
-  return space.decode_key(space.find_smallest_position(neighbors));
-}
-
-}  // namespace
 
 std::string format_board(const Puzzle& puzzle, const PieceAnchors& anchors) {
   std::vector<std::string_view> labels(puzzle.terrain.size());
@@ -56,10 +35,39 @@ std::string format_board(const Puzzle& puzzle, const PieceAnchors& anchors) {
   return board;
 }
 
+HintBuilder::HintBuilder(const Puzzle& puzzle, const PositionSpace& space)
+    : puzzle_(puzzle),
+      space_(space),
+      generator_(space.create_move_generator()),
+      scalar_generator_(puzzle) {}
+
+Hint HintBuilder::build_hint(std::span<const KeyWord> key, std::optional<std::uint64_t> moves_left,
+                             std::span<const KeyWord> preferred_keys,
+                             std::span<const KeyWord> nearer_keys) {
+  PieceAnchors anchors = assign_labels(puzzle_, space_.decode_key(key));
+  Hint hint{format_board(puzzle_, anchors), moves_left, std::nullopt};
+  if (moves_left.value_or(0) == 0) return hint;
+  const std::span<const KeyWord> successors = generator_->expand_keys(key).successors;
+  neighbors_.clear();
+  for (const std::span<const KeyWord> candidates : {preferred_keys, nearer_keys}) {
+    for (std::size_t offset = 0; offset < successors.size(); offset += key.size()) {
+      const auto successor = successors.subspan(offset, key.size());
+      if (find_key_index(candidates, successor))
+        neighbors_.insert(neighbors_.end(), successor.begin(), successor.end());
+    }
+    if (!neighbors_.empty()) break;
+  }
+  CHECK(!neighbors_.empty(), "none of {} successors is nearer to a goal",
+        successors.size() / key.size());
+  const Position destination = space_.decode_key(space_.find_smallest_position(neighbors_));
+  hint.next_move =
+      format_card_move(puzzle_, derive_move(puzzle_, scalar_generator_, anchors, destination));
+  return hint;
+}
+
 void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& visit) {
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
-  const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
-  ScalarGenerator scalar_generator(puzzle);
+  HintBuilder builder(puzzle, *space);
   const std::size_t word_count = space->get_key_word_count();
   LocalSearch search(space, {.merge_threshold_bytes = kCommandMergeThresholdBytes});
   std::vector<KeyWord> goal_keys = collect_goal_keys(search);
@@ -69,16 +77,9 @@ void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& v
     std::vector<KeyWord> keys = search.list_keys();
     sort_unique_keys(keys, word_count);
     for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-      const auto key = std::span(keys).subspan(offset, word_count);
-      PieceAnchors anchors = assign_labels(puzzle, space->decode_key(key));
-      Hint hint{format_board(puzzle, anchors), std::nullopt, std::nullopt};
-      if (is_solvable) hint.moves_left = search.get_depth();
-      if (hint.moves_left > 0U) {
-        hint.next_move = format_card_move(
-            puzzle, derive_move(puzzle, scalar_generator, anchors,
-                                find_neighbor(*space, *generator, key, nearer_keys)));
-      }
-      visit(hint);
+      visit(builder.build_hint(std::span(keys).subspan(offset, word_count),
+                               is_solvable ? std::optional(search.get_depth()) : std::nullopt, {},
+                               nearer_keys));
     }
     nearer_keys = std::move(keys);
   }

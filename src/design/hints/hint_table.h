@@ -2,10 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "puzzle/position.h"
+#include "puzzle/scalar_generator.h"
+#include "search/moves/position_space.h"
 
 namespace neroli {
 
@@ -20,6 +24,25 @@ struct Hint {
 
 // Returns the cells row by row, separated by spaces only if a label has several characters.
 std::string format_board(const Puzzle& puzzle, const PieceAnchors& anchors);
+
+// Not thread-safe.
+class HintBuilder {
+ public:
+  // The arguments must outlive this object.
+  HintBuilder(const Puzzle& puzzle, const PositionSpace& space);
+
+  // The move leads to the smallest neighbor among `preferred_keys`, or else among `nearer_keys`.
+  // Both are ascending, and one move nearer to a goal.
+  Hint build_hint(std::span<const KeyWord> key, std::optional<std::uint64_t> moves_left,
+                  std::span<const KeyWord> preferred_keys, std::span<const KeyWord> nearer_keys);
+
+ private:
+  const Puzzle& puzzle_;
+  const PositionSpace& space_;
+  std::unique_ptr<MoveGenerator> generator_;
+  ScalarGenerator scalar_generator_;
+  std::vector<KeyWord> neighbors_;
+};
 
 // Visits each reachable position once. Memory is linear in the goal positions and the widest depth.
 void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& visit);
