@@ -20,7 +20,7 @@ namespace neroli {
 namespace {
 
 std::uint64_t compute_definition_id(const PuzzleDefinition& definition) {
-  return analyze_puzzle(resolve_puzzle(definition).puzzle).component_id;
+  return hash_component(resolve_puzzle(definition).puzzle);
 }
 
 TEST(DesignRulesTest, ComponentIdSeesEachKey) {
@@ -56,7 +56,7 @@ TEST(DesignRulesTest, ComponentIdIgnoresReflectionsOfTheKeys) {
 TEST(DesignRulesTest, PusherIsRemovableIfItsMoveIsNeededAnyway) {
   const Puzzle puzzle =
       resolve_puzzle({.metric = Metric::kPush, .start = "bA..", .goals = {"__.A"}}).puzzle;
-  EXPECT_THAT(analyze_puzzle(puzzle).removable_pieces, testing::ElementsAre("b"));
+  EXPECT_THAT(list_removable_labels(puzzle), testing::ElementsAre("b"));
 }
 
 TEST(DesignRulesTest, AnalysisHintsAndForecastsAgreeWithTheReference) {
@@ -86,8 +86,7 @@ TEST(DesignRulesTest, AnalysisHintsAndForecastsAgreeWithTheReference) {
         expected_labels.push_back(view.piece->label);
     }
     if (!is_small || list_pieces(puzzle).size() == 1) continue;
-    EXPECT_THAT(analyze_puzzle(puzzle).removable_pieces,
-                testing::UnorderedElementsAreArray(expected_labels));
+    EXPECT_THAT(list_removable_labels(puzzle), testing::UnorderedElementsAreArray(expected_labels));
   }
 }
 

@@ -5,24 +5,14 @@
 #include "design/analysis/puzzle_edit.h"
 #include "design/test_helpers.h"
 #include "puzzle/cell_grid.h"
-#include "puzzle/component_hash.h"
 #include "puzzle/position.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli {
 namespace {
 
-std::uint64_t hash_component(const Puzzle& puzzle, RunRole role) {
-  const ComponentHashFunction function(puzzle);
-  ComponentHasher hasher(function);
-  for (LocalSearch search(create_position_space(puzzle), {}); search.complete_next_depth();)
-    search.visit_positions(role, std::bind_front(&ComponentHasher::add_position, &hasher));
-  return hasher.get_sums().empty() ? hash_component(puzzle, kPreviousRole)
-                                   : function.compute_hash(hasher.get_sums());
-}
-
 std::uint64_t compute_component_id(std::string_view text) {
-  return hash_component(parse_test_puzzle(text).puzzle, kGoalRole);
+  return hash_component(parse_test_puzzle(text).puzzle);
 }
 
 std::string mirror_grid(const std::string& text) {

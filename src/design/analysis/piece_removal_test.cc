@@ -10,10 +10,6 @@ namespace {
 
 using testing::ElementsAre;
 
-std::vector<std::string> list_removable_labels(const Puzzle& puzzle) {
-  return test_small_removals(puzzle, solve_reference(puzzle), {}).removable_labels;
-}
-
 TEST(PieceRemovalTest, DoesNotCallAnUnmovedObstacleRemovable) {
   const Puzzle puzzle = parse_test_puzzle("oBBCDDoEECFFAAGCoHIoGooHIJKooLoJKMML").puzzle;
   EXPECT_THAT(list_removable_labels(puzzle), testing::Not(testing::Contains("L")));

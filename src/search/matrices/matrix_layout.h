@@ -63,6 +63,11 @@ struct MatrixLayout {
   [[nodiscard]] PanelRange get_range(Side side) const {
     return {get_panel_index(side, 0), get_end_index(side)};
   }
+  // Returns the line of a panel of the stored side, and the other side's line of its first bit.
+  [[nodiscard]] std::array<std::uint32_t, 2> locate_stored_panel(std::uint32_t index) const {
+    index -= get_panel_index(stored_side, 0);
+    return {index % pitches[stored_side], index / pitches[stored_side] * kPanelBitCount};
+  }
 
   // By side: the lines of the larger parity, rounded up to a multiple of 8.
   std::array<std::uint16_t, 2> pitches{};

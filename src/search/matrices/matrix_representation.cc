@@ -131,13 +131,12 @@ class MatrixRepresentation final : public Representation {
       const std::string_view payload = get_chunk_slice(run, chunk).payload;
       const auto tables = cache_.get_tables(chunk.first_prefix, depth, builder);
       const MatrixIndex matrix = find_matrix(chunk, payload);
-      const TableOffset row_masks = tables->goal_masks[matrix % kMatricesPerBand];
-      if (row_masks == 0) continue;
-      const std::uint32_t pitch = tables->layout.pitches[kPrefixSide];
+      const TableOffset line_masks = tables->goal_masks[matrix % kMatricesPerBand];
+      if (line_masks == 0) continue;
       unpack_record(payload, buffer).visit_words([&](std::uint32_t address, std::uint32_t word) {
-        const std::uint32_t panel = address / kPanelBitCount;
-        word &= tables->words[tables->words[row_masks + (panel % pitch)] +
-                              (panel / pitch * kPanelWordCount) + (address % kPanelBitCount / 32)];
+        const auto [line, first_bit] = tables->layout.locate_stored_panel(address / kPanelBitCount);
+        word &= tables->words[tables->words[line_masks + line] +
+                              ((first_bit + (address % kPanelBitCount)) / 32)];
         for (; word != 0; word &= word - 1) {
           visit(space_->encode_position(
               plan_->decode_position({matrix, address + std::countr_zero(word)})));

@@ -29,22 +29,21 @@ void RecordHasher::hash_record(MatrixIndex matrix, const PanelRecord& record,
     }
     return terms.data();
   };
-  const std::uint32_t pitch = layout.pitches[kPrefixSide];
+  const Side other_side = get_other_side(layout.stored_side);
   const std::uint32_t* words = record.words.data();
   for (const std::uint32_t& header : record.headers) {
     const PanelRecord panel{{&header, 1},
                             {words, static_cast<std::size_t>(std::popcount(header % kHeaderUnit))}};
     words += panel.words.size();
-    const std::uint32_t panel_index = header / kHeaderUnit;
-    const std::uint32_t first_column = panel_index / pitch * kPanelBitCount;
-    column_terms_.clear();
+    const std::array<std::uint32_t, 2> lines = layout.locate_stored_panel(header / kHeaderUnit);
+    other_terms_.clear();
     panel.visit_words([&](std::uint32_t first_address, std::uint32_t word) {
       for (; word != 0; word &= word - 1) {
-        column_terms_.push_back(get_terms(
-            kSuffixSide, first_column + (first_address % kPanelBitCount) + std::countr_zero(word)));
+        other_terms_.push_back(get_terms(
+            other_side, lines[1] + (first_address % kPanelBitCount) + std::countr_zero(word)));
       }
     });
-    hasher.add_positions(get_terms(kPrefixSide, panel_index % pitch), column_terms_);
+    hasher.add_positions(get_terms(layout.stored_side, lines[0]), other_terms_);
   }
 }
 

@@ -16,7 +16,7 @@ class RecordHasher {
   // `plan` must outlive this object.
   explicit RecordHasher(const MatrixPlan& plan) : plan_(plan) {}
 
-  // Precondition: `record` has rows, and is the output of the kernel.
+  // Precondition: `record` is the output of the kernel, and has the stored side.
   void hash_record(MatrixIndex matrix, const PanelRecord& record, ComponentHasher& hasher);
 
  private:
@@ -24,7 +24,7 @@ class RecordHasher {
   // By side, then by line. A line's terms are valid if it has a flag.
   std::array<std::vector<std::uint64_t>, 2> terms_;
   std::array<std::vector<std::uint8_t>, 2> flags_;
-  std::vector<const std::uint64_t*> column_terms_;
+  std::vector<const std::uint64_t*> other_terms_;
   Word word_;
 };
 
