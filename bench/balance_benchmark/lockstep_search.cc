@@ -103,9 +103,11 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   }
   const wire::RoundSummary& report = table.get_report();
   record.expanded_count = get_sum(report.counters(), kExpandedCounter);
-  const auto load = static_cast<double>(compute_total_load(report.read_digests()));
-  const Duration busy_time(
-      static_cast<Duration::rep>(load * kNanosecondsPerLoad * member.slowdown));
+  const double nanoseconds =
+      report.work_nanoseconds() > 0
+          ? static_cast<double>(report.work_nanoseconds())
+          : static_cast<double>(compute_total_load(report.read_digests())) * kNanosecondsPerLoad;
+  const Duration busy_time(static_cast<Duration::rep>(nanoseconds * member.slowdown));
   measure_time(record.balancing_time, [&] { table.complete_report(busy_time, {}, member.speed); });
 }
 

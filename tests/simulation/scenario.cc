@@ -35,6 +35,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.min_lookahead_key_count = draw_log_uniform(random, 1, 20);
   tuning.lookahead_step_count = draw_log_uniform(random, 1, 4);
   tuning.imbalance_tolerance_percent = draw_log_uniform(random, 1, 50);
+  tuning.move_repayment_percent = 0;
   tuning.segments_per_member = draw_log_uniform(random, 2, 8);
   tuning.max_ranges_per_member = draw_log_uniform(random, 3, 40);
   tuning.message_cost = draw_log_uniform(random, 1000, 10'000'000);

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "engine/balance/load_profile.h"
 
@@ -14,9 +13,7 @@ class LoadForecast {
  public:
   struct Prediction {
     double position_count = 0;
-    // The load that a move of the interval takes along, over its cost: the retained depths that
-    // migrate, or the tables that are built again. Without tables, it is the factor per depth.
-    double gain = 1;
+    double growth = 1;  // The factor per depth.
   };
 
   // `runs` are the member's input of the next round, and `admitted_runs` those of its runs of depth
@@ -25,11 +22,6 @@ class LoadForecast {
                std::size_t max_sample_count);
   // Predicts the positions of `goal_runs`, which start the second search.
   LoadForecast(const RunList& goal_runs, std::size_t max_sample_count);
-  // Predicts the records, which have no kAcceptedRole, `depth_count` depths ahead but without the
-  // whole frontier's `growth`, and adds `table_weight` times `table_loads`. Those must outlive the
-  // forecast.
-  LoadForecast(const RunTable& runs, const LoadProfile& table_loads, double table_weight,
-               double growth, double depth_count, std::size_t max_sample_count);
 
   [[nodiscard]] Prediction predict_positions(const PrefixInterval& interval) const;
   // Returns the front part of `interval` with about half of its positions, or all of it if it
@@ -40,10 +32,6 @@ class LoadForecast {
   LoadProfile current_;  // Depth d.
   LoadProfile next_;     // Depth d + 1, assuming that it admits as many candidates as depth d.
   double growth_;
-  double depth_count_ = 1;
-  double table_weight_ = 0;
-  std::optional<LoadProfile> record_loads_;
-  const LoadProfile* table_loads_ = nullptr;
 };
 
 }  // namespace neroli

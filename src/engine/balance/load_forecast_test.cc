@@ -39,7 +39,7 @@ TEST_F(LoadForecastTest, EachIntervalContinuesItsOwnGrowthFactor) {
               kCountTolerance);
   EXPECT_NEAR(forecast.predict_positions(kHigh).position_count, 4 * kForecastKeyCount,
               kCountTolerance);
-  EXPECT_NEAR(forecast.predict_positions(kHigh).gain, 2, 0.05);
+  EXPECT_NEAR(forecast.predict_positions(kHigh).growth, 2, 0.05);
 }
 
 TEST_F(LoadForecastTest, ExpectsAsManyAdmittedCandidatesAgain) {

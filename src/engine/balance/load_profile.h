@@ -13,8 +13,6 @@ namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
 inline constexpr RoleArray<std::uint64_t> kRoleLoads{1, 1, 8, 3, 0, 8};
-// The load of all roles of a typical round of matrices, per key of table load that takes as long.
-inline constexpr double kLoadPerRecordKey = 3.3;
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);

@@ -30,15 +30,6 @@ Slot OfferAssignment::assign_offer(Slot owner, std::uint32_t share) {
   return slot;
 }
 
-Slot OfferAssignment::assign_next_offer(Slot owner, std::uint32_t share) {
-  if (get_deficit(last_slot_) > share / 2) {
-    deficits_[last_slot_] -= share;
-  } else {
-    last_slot_ = assign_offer(owner, share);
-  }
-  return last_slot_;
-}
-
 std::int64_t OfferAssignment::get_deficit(Slot slot) const {
   return slot < deficits_.size() ? deficits_[slot] : std::numeric_limits<std::int64_t>::min();
 }

@@ -20,8 +20,6 @@ class OfferAssignment {
   // fewer hops from `owner` needs less of a deficit: the range's runs travel that route once, and
   // the successors that cross its cuts at every depth.
   Slot assign_offer(Slot owner, std::uint32_t share);
-  // Does the same, but prefers the slot of the last call for as long as that has a deficit.
-  Slot assign_next_offer(Slot owner, std::uint32_t share);
 
  private:
   [[nodiscard]] std::int64_t get_deficit(Slot slot) const;
@@ -31,7 +29,6 @@ class OfferAssignment {
 
   std::vector<std::int64_t> deficits_;
   const ExchangeGrid& grid_;
-  Slot last_slot_ = ~Slot{0};
   // One entry per slot, whose deficit may have fallen since.
   std::priority_queue<std::pair<std::int64_t, Slot>> queue_;
 };

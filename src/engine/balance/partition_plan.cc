@@ -76,9 +76,7 @@ std::uint64_t compute_total_share(const wire::RoundSummary& summary) {
 
 // Sets next.output_map and next.incoming_shares.
 void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary& summary,
-                   bool has_tables, PartitionPlan& next) {
-  next.output_map = next.input_map;
-  next.incoming_shares.assign(next.output_width, 0);
+                   PartitionPlan& next) {
   if (!summary.has_offers() && next.output_width >= next.input_width) return;
 
   std::vector<std::int64_t> deficits(next.output_width);
@@ -94,14 +92,7 @@ void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary
   OfferAssignment assignment(std::move(deficits), next.grid);
   const PartitionMap& map = *next.input_map;
   std::vector<Assignment> offers = list_assignments(summary.offers());
-  // Ranges with tables seldom move again, so a large change keeps neighbors together.
-  const bool keeps_neighbors =
-      has_tables && 3 * std::accumulate(summary.retained_shares().begin(),
-                                        summary.retained_shares().end(), std::uint64_t{0}) <
-                        2 * next.total_share;
-  std::ranges::stable_sort(offers, std::greater<>(), [&](const Assignment& offer) {
-    return keeps_neighbors ? offer.interval.first : offer.value;
-  });
+  std::ranges::stable_sort(offers, std::greater<>(), &Assignment::value);
   for (auto& [interval, value] : offers) {
     if (value == 0) {
       value = kPrecedingOwner;
@@ -109,28 +100,12 @@ void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary
     }
     const auto range = std::ranges::upper_bound(map.first_prefixes, interval.first);
     const Slot owner = map.owners[range - map.first_prefixes.begin() - 1];
-    const Slot slot = keeps_neighbors ? assignment.assign_next_offer(owner, value)
-                                      : assignment.assign_offer(owner, value);
+    const Slot slot = assignment.assign_offer(owner, value);
     if (slot != owner) next.incoming_shares[slot] += value;
     value = slot;
   }
   record_probe("engine.rebalance");
   next.output_map = apply_assignments(map, std::move(offers), next.output_width);
-}
-
-// The old ranges mean nothing in a new representation, so each slot starts with one range of it.
-void assign_table_quantiles(const wire::RoundSummary& summary, PartitionPlan& next) {
-  std::vector<Assignment> assignments;
-  KeyWord first = 0;
-  Slot slot = 0;
-  for (const KeyWord end : summary.table_quantiles()) {
-    if (end > first) assignments.push_back({{std::exchange(first, end), end - 1}, slot});
-    ++slot;
-  }
-  assignments.push_back({{first, kMaxPrefix}, slot});
-  next.output_map = apply_assignments({}, std::move(assignments), next.output_width);
-  next.incoming_shares.assign(next.output_width, 0);
-  next.total_share = kWholeShare;
 }
 
 // A member that has not yet reported counts as one like the driver, at the median speed.
@@ -139,13 +114,15 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
                                                  const PartitionPlanInput& input,
                                                  const SearchTuning& tuning) {
   const std::uint64_t median = find_median(summary.thread_speeds());
+  const std::uint64_t max_speed_percent =
+      input.has_tables ? tuning.max_table_speed_percent : tuning.max_speed_percent;
   std::vector<std::uint64_t> capacities(width, median * input.thread_count);
   for (int slot = 0; slot < std::min(summary.thread_speeds_size(), static_cast<int>(width));
        ++slot) {
     const std::uint64_t speed =
         summary.thread_speeds(slot) == 0 ? median : summary.thread_speeds(slot);
     capacities[slot] =
-        std::min(speed, median * tuning.max_speed_percent / 100) * summary.thread_counts(slot);
+        std::min(speed, median * max_speed_percent / 100) * summary.thread_counts(slot);
   }
 
   if (summary.is_driver_idle() && width > 1) capacities[0] = 0;
@@ -181,10 +158,13 @@ PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
       choose_permitted_width(next.output_width, summary, input, tuning), summary, input, tuning);
   next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
                                    input.bytes_per_member, input.node_count, tuning);
-  if (!input.is_conversion || summary.table_quantiles().empty()) {
-    assign_offers(partition_plan, summary, input.has_tables, next);
+  next.output_map = next.input_map;
+  next.incoming_shares.assign(next.output_width, 0);
+  if (summary.moves().values().empty()) {
+    assign_offers(partition_plan, summary, next);
   } else {
-    assign_table_quantiles(summary, next);
+    next.output_map =
+        apply_assignments(*next.input_map, list_assignments(summary.moves()), next.output_width);
   }
   return next;
 }

@@ -102,15 +102,11 @@ TEST_F(PartitionPlanTest, RecordPreservesEverythingButInputMap) {
   EXPECT_EQ(decoded.grid.get_radices(), partition_plan.grid.get_radices());
 }
 
-TEST(ConversionPlanTest, ConversionGivesEachSlotOneRangeOfTheTables) {
-  const SearchTuning tuning;
-  wire::RoundSummary summary;
-  for (const KeyWord prefix : {10, 10, 30}) summary.add_table_quantiles(prefix);
-  const PartitionPlan next = advance_partition_plan(
-      create_even_partition_plan(4, 0, 4, tuning), summary,
-      {.frontier_size = 1 << 24, .member_count = 4, .node_count = 4, .is_conversion = true},
-      tuning);
-  EXPECT_EQ(*next.output_map, (PartitionMap{{0, 10, 30}, {0, 2, 3}}));
+TEST_F(PartitionPlanTest, DriverMovesReplaceTheOffers) {
+  append_interval(*summary.mutable_offers(), {10, 19}, 1000);
+  append_interval(*summary.mutable_moves(), {150, 249}, 0);
+  EXPECT_EQ(*compute_next_partition_plan().output_map,
+            (PartitionMap{{0, 100, 150, 250}, {0, 1, 0, 2}}));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ constexpr double kMaxShare = 256.0 * kWholeShare;
 struct Segment {
   PrefixInterval interval;
   std::uint32_t share = 0;  // Positive.
-  double gain = 1;
+  double growth = 1;
   bool starts_range = true;
   bool ends_range = true;
 };
@@ -28,7 +28,7 @@ struct Segment {
 // that a move needs adds a range to the map.
 double compute_priority(const Segment& segment) {
   constexpr double kBoundaryFactor = 1.3;
-  return segment.gain * (segment.starts_range ? kBoundaryFactor : 1) *
+  return segment.growth * (segment.starts_range ? kBoundaryFactor : 1) *
          (segment.ends_range ? kBoundaryFactor : 1);
 }
 
@@ -44,9 +44,9 @@ class SegmentFactory {
       : forecast_(forecast), share_per_position_(kWholeShare / whole_position_count) {}
 
   [[nodiscard]] Segment create_segment(const PrefixInterval& interval) const {
-    const auto [position_count, gain] = forecast_.predict_positions(interval);
+    const auto [position_count, growth] = forecast_.predict_positions(interval);
     const double share = std::clamp(position_count * share_per_position_, 1.0, kMaxShare);
-    return {interval, static_cast<std::uint32_t>(share), gain};
+    return {interval, static_cast<std::uint32_t>(share), growth};
   }
 
   // Halves the segments until they have at most `max_share`. The sum of the shares changes, because
@@ -101,8 +101,8 @@ std::uint64_t offer_segments(std::vector<Segment> segments, std::uint64_t excess
 
 void offer_ranges(const PartitionPlan& partition_plan, Slot slot,
                   std::span<const PrefixInterval> intervals, const LoadForecast& forecast,
-                  double whole_position_count, std::uint32_t tolerance_percent,
-                  const SearchTuning& tuning, wire::RoundSummary& summary) {
+                  double whole_position_count, const SearchTuning& tuning,
+                  wire::RoundSummary& summary) {
   const SegmentFactory factory(forecast, whole_position_count);
   std::vector<Segment> segments;
   for (const PrefixInterval& interval : intervals) {
@@ -127,7 +127,7 @@ void offer_ranges(const PartitionPlan& partition_plan, Slot slot,
   const std::uint64_t target_share =
       get_slot_share(partition_plan.target_shares) * estimate_total_share() / kWholeShare;
   std::uint64_t retained_share = compute_own_share();
-  if (retained_share * 100 > target_share * (100 + tolerance_percent)) {
+  if (retained_share * 100 > target_share * (100 + tuning.imbalance_tolerance_percent)) {
     retained_share -= offer_segments(std::move(segments), retained_share - target_share,
                                      target_share / tuning.segments_per_member / 6, summary);
   }

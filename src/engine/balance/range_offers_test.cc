@@ -37,7 +37,7 @@ class RangeOffersTest : public ::testing::Test {
       const std::vector<PrefixInterval>& intervals) const {
     wire::RoundSummary report;
     offer_ranges(partition_plan, 0, intervals, LoadForecast(runs, {}, 1, 2000), kDepthKeyCount,
-                 SearchTuning().imbalance_tolerance_percent, kOfferTuning, report);
+                 kOfferTuning, report);
     return report;
   }
 

@@ -125,7 +125,10 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
   summary.mutable_total_counters()->MergeFrom(later.total_counters());
-  summary.mutable_table_quantiles()->MergeFrom(later.table_quantiles());
+  summary.set_work_nanoseconds(summary.work_nanoseconds() + later.work_nanoseconds());
+  summary.mutable_unit_prefixes()->MergeFrom(later.unit_prefixes());
+  summary.mutable_unit_microseconds()->MergeFrom(later.unit_microseconds());
+  if (later.has_moves()) *summary.mutable_moves() = later.moves();
   summary.set_share_size(std::max(summary.share_size(), later.share_size()));
   summary.set_max_width(std::max(summary.max_width(), later.max_width()));
   summary.set_is_driver_idle(summary.is_driver_idle() || later.is_driver_idle());

@@ -30,12 +30,13 @@ struct SearchTuning {
 
   // A member gives up ranges when its load exceeds its target by this much.
   std::uint32_t imbalance_tolerance_percent = 3;
-  // Ranges with tables move only at this interval of steps, so that their new owners build the
-  // tables at the same time.
-  std::uint32_t table_move_interval = 4;
+  // A unit with tables moves only if that is expected to repay this much of the move's cost.
+  std::uint32_t move_repayment_percent = 200;
   // A thread's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 100;
+  // The same for a representation with tables, whose lookahead hides less of a difference.
+  std::uint32_t max_table_speed_percent = 150;
   // Forecasts and offers are for segments of at most 1 / segments_per_member of a member's load.
   std::uint32_t segments_per_member = 8;
   // A member with more ranges than this merges its lightest ones into their neighbors.

@@ -74,6 +74,8 @@ void MemberTable::release_replaced_tables(const TableIdentity& earlier_tables) {
   if (identify_tables() == earlier_tables) return;
   release_steppers();
   table_loads_ = nullptr;
+  unit_prefixes_ = nullptr;
+  balancer_ = nullptr;
 }
 
 bool MemberTable::may_build_bound() const {
@@ -163,6 +165,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   const SearchPhase& phase = get_search_phase(state_);
   input->step_options = phase.get_step_options(state_, context_->puzzle, *context_->space);
   if (state_.is_replay()) return input;
+  input->unit_prefixes = unit_prefixes_;
   input->samples_neighbors =
       phase.retains_depths(state_, context_->puzzle) && is_sampling_round(state_);
   const std::uint64_t max_positions = context_->invite.options().max_positions();
@@ -177,6 +180,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
 
 RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
+  update_units();
   plan.input = create_round_input();
   report_.Clear();
   load_ = 0;
@@ -220,6 +224,16 @@ RoundPlan MemberTable::plan_round() {
   return plan;
 }
 
+void MemberTable::update_units() {
+  if (get_table_load() == 0 || state_.members_size() <= 1) return;
+  const std::size_t unit_count = choose_unit_count(state_.members_size());
+  if (unit_prefixes_ && unit_count == unit_count_) return;
+  unit_count_ = unit_count;
+  unit_prefixes_ =
+      std::make_shared<std::vector<KeyWord>>(list_unit_prefixes(*table_loads_, unit_count));
+  if (slot_ == 0) balancer_ = std::make_shared<UnitBalancer>(*table_loads_, unit_count);
+}
+
 std::size_t MemberTable::get_machine_count() const {
   return state_.share_size() > 0 ? state_.share_size() : context_->node.node_count;
 }
@@ -242,8 +256,11 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
     plan.tasks.emplace_back(
         ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()},
                    get_machine_count(),
-                   partition_plan_.target_shares.size()});
+                   choose_unit_count(state_.members_size()),
+                   partition_plan_.target_shares});
   }
+  if (balancer_ && balancer_->is_plan_due(partition_plan_))
+    plan.tasks.emplace_back(BalanceTask{balancer_, partition_plan_});
   add_goal_digests(runs, report_);
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
@@ -331,6 +348,7 @@ void MemberTable::add_lookahead_result(RoundTask task, TaskResult result) {
   } else if (std::holds_alternative<SourceTask>(task)) {
     sealed_lookahead_->set_sources(std::move(result.sources));
   } else {
+    preparation_nanoseconds_ += result.summary.work_nanoseconds();
     unprepared_intervals_ =
         subtract_intervals(unprepared_intervals_, std::get<PreparationTask>(task).intervals);
   }
@@ -499,13 +517,7 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
                                   SpeedEstimate& speed) {
   const std::size_t thread_count = context_->node.memory.thread_count;
   speed.set_representation(state_.representation_id());
-  // Ranges with tables are uneven, and a member with little load mostly relays the others' routed
-  // runs.
-  const bool is_small_share =
-      state_.table_load() > 0 &&
-      3 * load_ * partition_plan_.input_width < 2 * compute_total_load(state_.expected_digests());
-  speed.add_round(is_dominated_by_tables() ? 0 : load_, (busy_time + lookahead_time) * thread_count,
-                  context_->node.tuning, is_small_share);
+  measure_speed((busy_time + lookahead_time) * thread_count, speed);
   add_sum(*report_.mutable_counters(), kLookaheadMicrosecondCounter,
           lookahead_time / std::chrono::microseconds(1));
   report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
@@ -517,21 +529,21 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&
                             state_.action() != wire::ROUND_ACTION_START_AT_GOALS &&
                             state_.suspension() != wire::SUSPENSION_BARRIER;
-  if (has_forecast && !is_alone) add_offers();
+  if (has_forecast && !is_alone && get_table_load() == 0) add_offers();
 }
 
-bool MemberTable::is_dominated_by_tables() const {
-  constexpr std::uint64_t kMinFrontierPercent = 30;
-  return 100 * get_frontier_size(state_) < kMinFrontierPercent * get_table_load();
-}
-
-std::uint32_t MemberTable::choose_tolerance_percent() const {
-  constexpr std::uint32_t kStaticTolerancePercent = 1000;
-  const SearchTuning& tuning = context_->node.tuning;
-  const bool may_move_ranges =
-      get_table_load() == 0 || is_width_changing() ||
-      (!is_dominated_by_tables() && state_.step() % tuning.table_move_interval == 0);
-  return may_move_ranges ? tuning.imbalance_tolerance_percent : kStaticTolerancePercent;
+void MemberTable::measure_speed(Duration thread_time, SpeedEstimate& speed) {
+  const NodeResources& node = context_->node;
+  if (get_table_load() == 0) return speed.add_round(load_, thread_time, node.tuning);
+  constexpr std::uint64_t kNanosecondsPerLoad = 8;
+  // Tables have no lookahead in thin rounds, so a member's time then goes mostly to messages.
+  constexpr std::uint64_t kMinTaskCount = 50;
+  const std::uint64_t load =
+      (report_.work_nanoseconds() + std::exchange(preparation_nanoseconds_, 0)) /
+      kNanosecondsPerLoad;
+  const bool is_small =
+      load < kMinTaskCount * node.tuning.min_task_key_count * node.memory.thread_count;
+  speed.add_round(load_ == 0 ? 0 : load, thread_time, node.tuning, is_small);
 }
 
 void MemberTable::add_offers() {
@@ -548,20 +560,9 @@ void MemberTable::add_offers() {
   constexpr double kMinGoalsPerKey = 16;
   const bool balances_goals = count_keys(kGoalRole) > kMinGoalsPerKey * key_count;
   const auto offer_by_forecast = [&](const LoadForecast& forecast, double whole_count) {
-    offer_ranges(partition_plan_, slot_, kept_intervals_, forecast, whole_count,
-                 choose_tolerance_percent(), tuning, report_);
+    offer_ranges(partition_plan_, slot_, kept_intervals_, forecast, whole_count, tuning, report_);
   };
-  if (get_table_load() > 0) {
-    constexpr double kMoveDepthCount = 1.5;
-    const double depth_count = kMoveDepthCount + (tuning.table_move_interval / 2.0);
-    const double table_weight = is_dominated_by_tables() || is_width_changing() ? 1 : 0;
-    const double record_load = growth *
-                               static_cast<double>(compute_total_load(state_.expected_digests())) /
-                               kLoadPerRecordKey;
-    offer_by_forecast(
-        LoadForecast(runs_, *table_loads_, table_weight, growth, depth_count, sample_count),
-        record_load + (table_weight * static_cast<double>(get_table_load())));
-  } else if (balances_goals) {
+  if (balances_goals) {
     offer_by_forecast(LoadForecast(runs_[kGoalRole], sample_count), count_keys(kGoalRole));
   } else {
     offer_by_forecast(LoadForecast(runs_, admitted_runs_, growth, sample_count), key_count);
@@ -570,6 +571,7 @@ void MemberTable::add_offers() {
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
   const TableIdentity earlier_tables = identify_tables();
+  if (balancer_) balancer_->add_summary(state_.depth(), summary);
   advance_state(state_, summary, partition_plan_.output_width, *context_);
   if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
   release_replaced_tables(earlier_tables);
@@ -584,8 +586,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
                                  .member_count = static_cast<std::size_t>(state_.members_size()),
                                  .node_count = context_->node.node_count,
                                  .thread_count = state_.thread_count(),
-                                 .has_tables = state_.table_load() > 0,
-                                 .is_conversion = state_.action() == wire::ROUND_ACTION_CONVERT};
+                                 .has_tables = state_.table_load() > 0};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
   // A narrowing search has left most tables for good.
   if (state_.table_load() > 0 && partition_plan_.output_width < partition_plan_.input_width)

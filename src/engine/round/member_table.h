@@ -99,12 +99,9 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] std::uint64_t get_table_load() const {
     return table_loads_ ? table_loads_->get_load({}) : 0;
   }
-  // Returns true if the round's time says more about the tables than about the load or the speed.
-  [[nodiscard]] bool is_dominated_by_tables() const;
-  [[nodiscard]] bool is_width_changing() const {
-    return partition_plan_.target_shares.size() != partition_plan_.input_width;
-  }
-  [[nodiscard]] std::uint32_t choose_tolerance_percent() const;
+  // Divides a representation with tables into units, if the search has several members.
+  void update_units();
+  void measure_speed(Duration thread_time, SpeedEstimate& speed);
   void add_offers();
 
   std::shared_ptr<const AttemptContext> context_;
@@ -117,8 +114,12 @@ class MemberTable final : public RoundTable {
   std::optional<SealedLookahead> sealed_lookahead_;
   std::optional<StepResults> cached_results_;
   std::shared_ptr<const LoadProfile> table_loads_;
+  std::size_t unit_count_ = 0;
+  std::shared_ptr<const std::vector<KeyWord>> unit_prefixes_;
+  std::shared_ptr<UnitBalancer> balancer_;  // Only of the driver.
   IntervalSet unprepared_intervals_{PrefixInterval{}};
-  std::uint64_t expanded_record_count_ = 0;  // By all members, in the last round.
+  std::uint64_t preparation_nanoseconds_ = 0;  // The work of preparations since the last report.
+  std::uint64_t expanded_record_count_ = 0;    // By all members, in the last round.
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.

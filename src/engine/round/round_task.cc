@@ -100,6 +100,9 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
       add_position_counts(summary.uncounted_position_count(), output.uncounted_position_count));
   summary.set_min_pruned_length(
       merge_pruned_lengths(summary.min_pruned_length(), output.min_pruned_length.value_or(0)));
+  summary.set_work_nanoseconds(summary.work_nanoseconds() + output.count_work_nanoseconds());
+  if (input.unit_prefixes && input.depth % kUnitReportInterval == 0)
+    report_unit_work(*input.unit_prefixes, output.prefix_work, summary);
   count_neighbors(*input.context->space, output.sample_keys, counters);
   if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
   for (const RunRole role : kRunRoles) {
@@ -263,11 +266,15 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
                 stop_token);
   if (choice == RepresentationChoice()) return;
   report_choice(choice, catalog, result.summary);
-  const LoadProfile table_loads =
-      sample_table_loads(catalog.get_representation(choice, stop_token));
-  const std::span<const KeyWord> samples = table_loads.list_samples({});
-  for (std::size_t index = 1; index < task.range_count && !samples.empty(); ++index)
-    result.summary.add_table_quantiles(samples[index * samples.size() / task.range_count]);
+  *result.summary.mutable_moves() =
+      UnitBalancer(sample_table_loads(catalog.get_representation(choice, stop_token)),
+                   task.unit_count)
+          .plan_partition(task.target_shares);
+}
+
+void run_task(const RoundInput& input, const BalanceTask& task, TaskResult& result) {
+  *result.summary.mutable_moves() =
+      task.balancer->plan_moves(task.partition_plan, input.context->node.tuning);
 }
 
 void run_task(const RoundInput& input, ConversionTask& task, TaskResult& result) {
@@ -288,11 +295,13 @@ void run_task(const RoundInput& input, const TableLoadTask& /*task*/, TaskResult
   result.summary.set_table_load(result.table_loads->get_load({}));
 }
 
-void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& /*result*/) {
-  input.steppers->run_step({.intervals = task.intervals,
-                            .partition_map = input.output_map.get(),
-                            .prepares_tables = true,
-                            .stop_token = input.context->stopper.get_token()});
+void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& result) {
+  const StepOutput output =
+      input.steppers->run_step({.intervals = task.intervals,
+                                .partition_map = input.output_map.get(),
+                                .prepares_tables = true,
+                                .stop_token = input.context->stopper.get_token()});
+  result.summary.set_work_nanoseconds(output.count_work_nanoseconds());
 }
 
 void run_task(const RoundInput& input, const SourceTask& task, TaskResult& result) {

@@ -11,6 +11,7 @@
 
 #include "engine/algorithm/search_phase.h"
 #include "engine/balance/load_profile.h"
+#include "engine/balance/unit_balancer.h"
 #include "engine/log/log_entry.h"
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/routed_run.h"
@@ -30,6 +31,8 @@ struct RoundInput {
   std::uint64_t depth = 0;
   std::uint64_t representation_id = 0;
   std::shared_ptr<const PartitionMap> output_map;
+  // From list_unit_prefixes. Null unless the members balance tables.
+  std::shared_ptr<const std::vector<KeyWord>> unit_prefixes;
   StepOptions step_options;
   bool samples_neighbors = false;
   bool compresses_routed_runs = false;
@@ -111,7 +114,13 @@ struct StartTask {
 struct ChoiceTask {
   std::vector<std::uint64_t> histogram;
   std::size_t machine_count = 1;
-  std::size_t range_count = 1;  // Of the conversion's output.
+  std::size_t unit_count = 1;
+  std::vector<std::uint32_t> target_shares;  // Of the conversion's output.
+};
+// Reports the driver's moves of units. No other thread uses the balancer during the round.
+struct BalanceTask {
+  std::shared_ptr<UnitBalancer> balancer;
+  PartitionPlan partition_plan;
 };
 // Encodes a run of single positions in the round's representation.
 struct ConversionTask {
@@ -136,9 +145,9 @@ struct PlanTask {
   std::shared_ptr<const wire::SearchState> state;
   std::shared_ptr<SharedWork> work;
 };
-using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
-                               MigrationTask, SelectionTask, TransferTask, TableLoadTask,
-                               PreparationTask, SourceTask, BoundTask, PlanTask>;
+using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask,
+                               CompletionTask, MigrationTask, SelectionTask, TransferTask,
+                               TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

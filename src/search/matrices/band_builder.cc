@@ -105,6 +105,10 @@ BandTables BandBuilder::build_tables(BandIndex index) {
   for (const ByParity& counts : tables_.line_counts)
     line_bytes += kBytesPerLine * (counts[0] + counts[1]);
   limit.admit_part(line_bytes / 2);
+  constexpr std::uint64_t kNanosecondsPerLine = 170;
+  work_nanoseconds_ +=
+      kNanosecondsPerLine *
+      (static_cast<std::uint64_t>(MatrixPlan::kLinesPerBlock) + (line_bytes / kBytesPerLine));
   max_line_bytes_ = std::max(max_line_bytes_, line_bytes);
   for (const Side side : kSides) lines_[side].load_strip(band.node, band.strips[side]);
   list_crossings(plan_, band, lines_, limit, crossings_);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <span>
+#include <utility>
 
 #include "search/matrices/band_tables.h"
 #include "search/matrices/crossing_list.h"
@@ -21,6 +22,8 @@ class BandBuilder {
 
   // Throws CorruptDataError if there is no such band. Throws RepresentationError.
   BandTables build_tables(BandIndex index);
+  // Returns the estimated time of the builds since the last call; see PrefixWork.
+  std::uint64_t take_work_nanoseconds() { return std::exchange(work_nanoseconds_, 0); }
   // Beside the neighbors, the other arrays are about twice as large as the tables.
   [[nodiscard]] std::size_t estimate_byte_count() const {
     return (3 * tables_.words.capacity() * sizeof(std::uint32_t)) +
@@ -45,6 +48,7 @@ class BandBuilder {
   std::vector<std::uint32_t> target_lines_;
   CrossingList crossings_;
   BandTables tables_;
+  std::uint64_t work_nanoseconds_ = 0;
 };
 
 }  // namespace neroli

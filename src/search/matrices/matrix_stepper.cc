@@ -65,6 +65,7 @@ class MatrixStepper final : public DepthStepper {
       const std::uint64_t earlier_count = task.output.position_counts[0];
       visit_band(band, task);
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
+      task.output.prefix_work.push_back({band.index, estimate_nanoseconds(band)});
       band = std::move(next_band);
       if (successors_.get_byte_count() >= std::min(kMaxSuccessorBytes, scratch_byte_limit_ / 10))
         write_successors(task, merger);
@@ -73,6 +74,7 @@ class MatrixStepper final : public DepthStepper {
     write_successors(task, merger);
     for (RecordWriter* writer : {&task.row_writer, &task.goal_writer}) writer->finish_runs();
     if (task.smallest_goal) task.output.smallest_goal = space_.encode_position(*task.smallest_goal);
+    task.output.table_nanoseconds = builder_.take_work_nanoseconds();
     return std::move(task.output);
   }
 
@@ -106,6 +108,19 @@ class MatrixStepper final : public DepthStepper {
     std::shared_ptr<const BandTables> tables;
     RoleArray<std::span<const RecordView>> records;
   };
+
+  // The coefficients are fitted to the visits of five trays. A band receives about as many
+  // candidates as it sends.
+  static std::uint64_t estimate_nanoseconds(const Band& band) {
+    constexpr std::uint64_t kVisitNanoseconds = 10'000;
+    std::uint64_t size = 0;
+    for (const auto [even_count, odd_count] : band.tables->line_counts)
+      size += even_count + odd_count;
+    for (const RunRole role : kMatrixInputRoles) {
+      for (const RecordView& record : band.records[role]) size += record.payload.size();
+    }
+    return kVisitNanoseconds + (size * 5 / 4);
+  }
 
   void list_band_owners(const PartitionMap& map) {
     if (map == listed_map_) return;

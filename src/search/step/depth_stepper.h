@@ -59,7 +59,19 @@ struct StepInput {
   }
 };
 
+// The time that a reference processor takes for one prefix, estimated from counts.
+struct PrefixWork {
+  KeyWord prefix = 0;
+  std::uint64_t nanoseconds = 0;
+};
+
 struct StepOutput {
+  [[nodiscard]] std::uint64_t count_work_nanoseconds() const {
+    std::uint64_t nanoseconds = table_nanoseconds;
+    for (const PrefixWork& work : prefix_work) nanoseconds += work.nanoseconds;
+    return nanoseconds;
+  }
+
   // By the role that they have in the next step, which also receives the input runs that have a
   // get_next_role.
   RoleArray<std::vector<OwnedRun>> runs;
@@ -81,6 +93,10 @@ struct StepOutput {
   // neither expanded nor pending records.
   std::uint64_t pending_record_count = 0;
   std::uint64_t successor_count = 0;
+  // Only of a representation with table loads: the ascending prefixes that the step has visited,
+  // and the same estimate for the tables that it has built.
+  std::vector<PrefixWork> prefix_work;
+  std::uint64_t table_nanoseconds = 0;
   // The least depth plus finite bound of the dropped successors, which can include known positions.
   std::optional<std::uint64_t> min_pruned_length;
 

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "engine/balance/load_profile.h"
+#include "engine/balance/partition_plan.h"
+#include "engine/balance/unit_moves.h"
+#include "search/step/depth_stepper.h"
+
+namespace neroli {
+
+// The members report the work of each unit at every depth that is a multiple of this.
+inline constexpr std::uint64_t kUnitReportInterval = 2;
+
+// The result changes only if `member_count` changes by a large factor.
+std::size_t choose_unit_count(std::size_t member_count);
+
+// Returns the first prefixes of up to `unit_count` units with about equal table loads, from 0.
+std::vector<KeyWord> list_unit_prefixes(const LoadProfile& table_loads, std::size_t unit_count);
+
+// Adds the ascending `work` of a task to `summary`, as sums by unit.
+void report_unit_work(std::span<const KeyWord> unit_prefixes, std::span<const PrefixWork> work,
+                      wire::RoundSummary& summary);
+
+// Chooses the owners of a representation with tables. Only the driver has one, and its moves reach
+// the members in its report, so they need not be reproducible. Not thread-safe.
+class UnitBalancer {
+ public:
+  UnitBalancer(const LoadProfile& table_loads, std::size_t unit_count);
+
+  // Does nothing unless `summary`, the merged report on `depth`, has the work of units.
+  void add_summary(std::uint64_t depth, const wire::RoundSummary& summary);
+
+  // Returns false if plan_moves has nothing new to decide from.
+  [[nodiscard]] bool is_plan_due(const PartitionPlan& plan) const;
+  // Returns an owner for every prefix, as if no member had any tables.
+  wire::IntervalList plan_partition(std::span<const std::uint32_t> target_shares);
+  // Returns the intervals of plan.output_map that should change their owners, and the new ones.
+  wire::IntervalList plan_moves(const PartitionPlan& plan, const SearchTuning& tuning);
+
+ private:
+  [[nodiscard]] PrefixInterval get_interval(std::size_t index) const;
+  [[nodiscard]] std::vector<Unit> create_units(const PartitionMap& map) const;
+  // Returns the units that `map` does not give wholly to their owners.
+  wire::IntervalList list_moves(std::span<const Unit> units, const PartitionMap& map);
+
+  std::vector<KeyWord> unit_prefixes_;
+  std::vector<float> table_costs_;
+  WorkForecast forecast_;
+  std::uint64_t report_count_ = 0;
+  bool has_new_report_ = false;
+  std::vector<std::uint64_t> thaw_counts_;  // By unit: the report_count_ from which it may move.
+  std::size_t owner_count_ = 0;             // The slots with a share, in the last plan.
+};
+
+}  // namespace neroli

@@ -1,0 +1,88 @@
+#include "engine/balance/unit_moves.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace neroli {
+namespace {
+
+using ::testing::ElementsAre;
+using Shares = std::vector<std::uint32_t>;
+
+// Each slot has one interval of 32 units with equal, constant work.
+class UnitMovesTest : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kUnitsPerSlot = 32;
+
+  UnitMovesTest() {
+    for (std::size_t index = 0; index < 4 * kUnitsPerSlot; ++index) {
+      units.push_back({.owner = static_cast<Slot>(index / kUnitsPerSlot), .table_cost = 1000});
+      units.back().work.fill(1000);
+    }
+  }
+
+  void run_epochs(const Shares& shares, int epoch_count = 20) {
+    for (int epoch = 0; epoch < epoch_count; ++epoch) {
+      for (Unit& unit : units) unit.is_frozen = false;
+      move_units(units, shares, 2);
+    }
+  }
+  [[nodiscard]] std::ptrdiff_t count_units(Slot slot) const {
+    return std::ranges::count(units, slot, &Unit::owner);
+  }
+  [[nodiscard]] std::vector<Slot> list_range_owners() const {
+    std::vector<Slot> owners;
+    for (const Unit& unit : units) {
+      if (owners.empty() || owners.back() != unit.owner) owners.push_back(unit.owner);
+    }
+    return owners;
+  }
+
+  std::vector<Unit> units;
+};
+
+TEST_F(UnitMovesTest, SmallImbalanceDoesNotRepayAMove) {
+  run_epochs({100, 97, 103, 100});
+  for (Slot slot = 0; slot < 4; ++slot) EXPECT_EQ(count_units(slot), kUnitsPerSlot);
+}
+
+TEST_F(UnitMovesTest, SlowMemberLosesTheEndsOfItsRange) {
+  run_epochs({100, 50, 100, 100});
+  EXPECT_LE(count_units(1), 21) << "its share is 18.3 units";
+  EXPECT_LE(list_range_owners().size(), 6);
+}
+
+TEST_F(UnitMovesTest, ExpensiveTablesKeepTheirOwners) {
+  for (Unit& unit : units) unit.table_cost = 1e7;
+  run_epochs({100, 50, 100, 100});
+  EXPECT_EQ(count_units(1), kUnitsPerSlot);
+}
+
+TEST_F(UnitMovesTest, MovesAheadOfAGrowingLoad) {
+  for (Unit& unit : std::span(units).first(kUnitsPerSlot))
+    std::ranges::fill(std::span(unit.work).subspan(1), 3000);
+  run_epochs({1, 1, 1, 1}, 1);
+  EXPECT_LT(count_units(0), kUnitsPerSlot);
+}
+
+TEST_F(UnitMovesTest, OneEpochMovesOnlyAPartOfAnExcess) {
+  run_epochs({100, 50, 100, 100}, 1);
+  EXPECT_THAT(count_units(1), ::testing::AllOf(::testing::Ge(26), ::testing::Lt(32)));
+}
+
+TEST_F(UnitMovesTest, SlotsWithoutAShareLoseEvenFrozenUnits) {
+  for (Unit& unit : units) unit.is_frozen = true;
+  move_units(units, Shares{0, 1, 1}, 2);
+  EXPECT_NEAR(count_units(1), 64, 4);
+  EXPECT_EQ(count_units(1) + count_units(2), units.size());
+}
+
+TEST_F(UnitMovesTest, PartitionGivesEachSlotTwoIntervalsOfItsShare) {
+  partition_units(units, Shares{1, 0, 2, 1});
+  EXPECT_THAT(list_range_owners(), ElementsAre(0, 2, 3, 0, 2, 3));
+  EXPECT_EQ(count_units(2), 64);
+}
+
+}  // namespace
+}  // namespace neroli
