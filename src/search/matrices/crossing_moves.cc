@@ -11,6 +11,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/matrices/simd_bytes-inl.h"
 #include "search/matrices/simd_pruning-inl.h"
 #include "search/matrices/simd_shuffle-inl.h"
 
@@ -49,8 +50,8 @@ HWY_INLINE void shuffle_lines(const Product& product, const BitShuffle& shuffle,
        (shuffle.target_word / kPanelWordCount * product.target_pitch)) *
       kHeaderUnit;
   const std::uint32_t first_word = shuffle.target_word & (kPanelWordCount - kPartLaneCount);
-  const auto shuffle_line = [&](std::uint32_t picked) HWY_ATTR {
-    const std::size_t line = picked % kHeaderUnit;
+  const auto shuffle_line = [&](const std::uint32_t& picked) HWY_ATTR {
+    const std::size_t line = load_half_word(&picked, 0);
     const ShuffleSource words(low_words + (line * kPanelWordCount),
                               high_words + (line * kPanelWordCount));
     Part part = layers[0].extract_fields(words);
@@ -60,18 +61,21 @@ HWY_INLINE void shuffle_lines(const Product& product, const BitShuffle& shuffle,
       part = hn::Or(part, more_layers[index].extract_fields(words));
     return part;
   };
-  const auto write_line = [&](std::uint32_t picked, Part part) HWY_ATTR {
-    write_header(first_header + (picked & -kHeaderUnit), write_words(part, output) << first_word,
-                 output);
-  };
+  // The headers first get only their lane bits.
+  PanelOutput end = output;
   // Writing each line one iteration late shortens the chains of dependent instructions.
   Part part = shuffle_line(picked_lines[0]);
   for (std::size_t index = 1; index < picked_lines.size(); ++index) {
     const Part next_part = shuffle_line(picked_lines[index]);
-    write_line(picked_lines[index - 1], part);
+    end.header[index - 1] = write_words(part, end);
     part = next_part;
   }
-  write_line(picked_lines.back(), part);
+  end.header[picked_lines.size() - 1] = write_words(part, end);
+  output.header = remove_empty_headers(picked_lines.size(), end.header, [&](std::size_t index) HWY_ATTR {
+    const Part targets = hn::And(load_part(&picked_lines[index]), broadcast_word(-kHeaderUnit));
+    return hn::Add(hn::Add(targets, broadcast_word(first_header)), hn::ShiftLeftSame(load_part(end.header + index), first_word));
+  });
+  output.word = end.word;
 }
 
 // Returns a bit per nonzero line of `side`.

@@ -66,8 +66,11 @@ struct DenseMatrix {
     for (const DenseMatrix matrix = *this;
          const std::uint32_t& header : RecordWords(record.headers)) {
       const std::size_t index = load_panel_index(header);
-      read_panel(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
-        merge_part(part, matrix.get_panel(index) + offset);
+      const LaneBits word_bits = load_half_word(&header, 0);
+      visit_parts([&](std::uint32_t offset) HWY_ATTR {
+        // A shuffle writes the same single part of all its panels, so this is predictable.
+        if (kPartLaneCount < kPanelWordCount && (word_bits >> offset) % (1U << kPartLaneCount) == 0) return;
+        merge_part(read_part(word_bits, offset, words), matrix.get_panel(index) + offset);
       });
       matrix.flags[index] = 1;
     }
@@ -121,12 +124,7 @@ struct DenseMatrix {
       std::memcpy(&header, &word_bits, sizeof(word_bits));
       if constexpr (!kClearsPanels) matrix.flags[index] = output.word - first_word;
     }
-    for (std::uint32_t index = 0; index < headers.size(); index += kPartLaneCount) {
-      const Part part = keep_first_words(load_part(&headers[index]), index, headers.size());
-      const LaneBits lane_bits = find_nonzero_lanes(hn::ShiftLeft<kPanelWordCount>(part));
-      store_part(permute_selected<false>(part, lane_bits), output.header);
-      output.header += hwy::PopCount(lane_bits);
-    }
+    output.header = remove_empty_headers(headers.size(), output.header, [&](std::size_t index) HWY_ATTR { return load_part(&headers[index]); });
     return output.get_record(first);
   }
 

@@ -59,15 +59,15 @@ HWY_INLINE LaneBits find_nonzero_lanes(Part part) {
 }
 
 // Returns, for each set of lanes, the indices that move them to the front, or with kIsInverse the
-// front lanes to them and a negative index to the others.
-template <std::int8_t kLaneCount, bool kIsInverse>
+// front lanes to them. They start at kOffset, and the other lanes have kUnusedIndex.
+template <std::int8_t kLaneCount, bool kIsInverse, std::int8_t kOffset = 0, std::int8_t kUnusedIndex = kIsInverse ? -128 : 0>
 constexpr auto list_selection_indices() {
   std::array<std::array<std::int8_t, kLaneCount>, 1 << kLaneCount> indices{};
   for (std::size_t bits = 0; bits < indices.size(); ++bits) {
-    indices[bits].fill(kIsInverse ? -128 : 0);
+    indices[bits].fill(kUnusedIndex);
     for (std::int8_t lane = 0, count = 0; lane != kLaneCount; ++lane) {
       if ((bits >> lane & 1) == 0) continue;
-      indices[bits][kIsInverse ? lane : count] = kIsInverse ? count : lane;
+      indices[bits][kIsInverse ? lane : count] = kOffset + (kIsInverse ? count : lane);
       ++count;
     }
   }
@@ -91,6 +91,12 @@ HWY_INLINE Part permute_selected(Part part, LaneBits lane_bits) {
 #if HWY_TARGET <= HWY_AVX3
   if constexpr (!kIsInverse) return {_mm512_mask_compress_epi32(part.raw, lane_bits, part.raw)};
   return {_mm512_mask_expand_epi32(create_opaque_zeros(), lane_bits, part.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  // The permutation ignores the offset, and the sign instruction clears the lanes with index 0.
+  alignas(64) static constexpr auto kIndices = list_selection_indices<8, kIsInverse, 8, 0>();
+  const __m256i indices = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kIndices[lane_bits]));
+  part.raw = _mm256_permutevar8x32_epi32(part.raw, indices);
+  return kIsInverse ? Part{_mm256_sign_epi32(part.raw, indices)} : part;
 #else
   alignas(64) static constexpr auto kIndices = list_selection_indices<kPartLaneCount, kIsInverse>();
   const hn::RebindToSigned<PartTag> signed_tag;
