@@ -71,10 +71,12 @@ HWY_INLINE void shuffle_lines(const Product& product, const BitShuffle& shuffle,
     part = next_part;
   }
   end.header[picked_lines.size() - 1] = write_words(part, end);
-  output.header = remove_empty_headers(picked_lines.size(), end.header, [&](std::size_t index) HWY_ATTR {
-    const Part targets = hn::And(load_part(&picked_lines[index]), broadcast_word(-kHeaderUnit));
-    return hn::Add(hn::Add(targets, broadcast_word(first_header)), hn::ShiftLeftSame(load_part(end.header + index), first_word));
-  });
+  output.header =
+      remove_empty_headers(picked_lines.size(), end.header, [&](std::size_t index) HWY_ATTR {
+        const Part targets = hn::And(load_part(&picked_lines[index]), broadcast_word(-kHeaderUnit));
+        return hn::Add(hn::Add(targets, broadcast_word(first_header)),
+                       hn::ShiftLeftSame(load_part(end.header + index), first_word));
+      });
   output.word = end.word;
 }
 

@@ -126,17 +126,20 @@ CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   const Side side = visit.layout.stored_side;
   const PanelRange range = visit.layout.get_range(side);
   std::size_t column_word_count = apply_inner_moves(visit, matrix);
-  for (const std::string_view payload : visit.candidates) {
-    const PanelRecord record = unpack_record(payload, scratch.rows, {0, matrix.area});
+  const auto read_record = [&](RunRole role, const RecordView& view, PanelRange record_range) {
+    (*visit.read_digests)[role] += compute_record_digest(view);
+    return unpack_record(view.payload, scratch.rows, record_range);
+  };
+  for (const RecordView& view : visit.candidates) {
+    const PanelRecord record = read_record(kCandidateRole, view, {0, matrix.area});
     matrix.add_panels(record);
     column_word_count += record.words.size() / 2;
   }
   matrix.take_flags();
   transpose_side<true>(matrix, get_other_side(side), column_word_count);
   for (const PanelRecord& record : visit.previous) matrix.remove_panels(record);
-  for (const std::string_view payload : visit.older) {
-    matrix.remove_panels(unpack_record(payload, scratch.rows, range));
-  }
+  for (const RecordView& view : visit.older)
+    matrix.remove_panels(read_record(kOlderRole, view, range));
 
   CompletedMatrix completed{.rows = matrix.encode_panels<false>(range, scratch.rows)};
   if (completed.rows.headers.empty()) return completed;

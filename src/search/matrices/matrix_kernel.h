@@ -4,13 +4,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/prefetch_queue.h"
 #include "search/matrices/record_codec.h"
 #include "search/matrices/successor_buffer.h"
+#include "search/runs/run_role.h"
 
 namespace neroli {
 
@@ -24,9 +24,10 @@ struct MatrixVisit {
   // `owners`, complete_matrix replaces those of the columns with their transposition.
   std::array<std::vector<PanelRecord>, 2> parents;
   std::vector<PanelRecord> previous;  // The previous depth of this matrix.
-  // Payloads: the depth before that, and the candidates.
-  std::vector<std::string_view> older;
-  std::vector<std::string_view> candidates;
+  std::vector<RecordView> older;      // The depth before that.
+  std::vector<RecordView> candidates;
+  // complete_matrix adds the digests of those two, each of which brings its record into the cache.
+  RoleArray<KeyDigest>* read_digests = nullptr;
   // By band, or empty if there is one owner. Products for other owners are pruned.
   std::span<const std::uint32_t> owners;
 };

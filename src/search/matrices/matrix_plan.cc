@@ -59,11 +59,27 @@ std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const 
   return nodes;
 }
 
-// Inner moves of the side that is not stored need two transpositions. One without an empty cell has
-// no such move.
-Side choose_stored_side(const ItemBoard& board, const WordGraph::Suffix& suffix) {
-  return board.count_empty_items(suffix.counts) == board.get_empty_count() ? kSuffixSide
-                                                                           : kPrefixSide;
+// Prefers the side with fewer panels. Inner moves of the other side need two transpositions, unless
+// it has no empty cell, and so no such move.
+Side choose_stored_side(const ItemBoard& board, const WordGraph& graph, WordGraph::NodeIndex node) {
+  // Rows are measurably denser than columns of the same length.
+  constexpr std::array<std::uint64_t, 2> kPanelCosts{3, 4};
+  const std::array<ByParity, 2>& line_counts = graph.get_node(node).path_counts;
+  const int suffix_empty_count = board.count_empty_items(graph.get_suffix(node).counts);
+  const std::array empty_counts{board.get_empty_count() - suffix_empty_count, suffix_empty_count};
+  const auto estimate_cost = [&](Side side) {
+    const std::uint64_t bit_count = std::ranges::max(line_counts[get_other_side(side)]);
+    return (bit_count + kPanelBitCount - 1) / kPanelBitCount * std::ranges::max(line_counts[side]) *
+           kPanelCosts[side] * (empty_counts[side] == 0 ? 2 : 1);
+  };
+  return std::ranges::min(kSides, {}, estimate_cost);
+}
+
+// The matrices of the smaller area stay in the cache, which saves up to a tenth of the time. The
+// largest designs keep the larger one, because their bands and tables take too much memory.
+std::uint32_t choose_max_area(const WordGraph& graph) {
+  constexpr double kMinLargeWordCount = 4e12;
+  return graph.count_words() < kMinLargeWordCount ? kMaxMatrixArea / 2 : kMaxMatrixArea;
 }
 
 void require_band_count(double band_count, const MatrixPlanLimits& limits) {
@@ -90,14 +106,14 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
       move_parity(puzzle.metric == Metric::kStep || board.has_permutation_parity() ? 1 : 0),
       cut_level(choose_cut_level(board, graph)),
       blocks_by_node(get_cut().node_count) {
-  const std::uint32_t max_area = kMaxMatrixArea >> (parameters / kOrientationCount);
+  const std::uint32_t max_area = choose_max_area(graph) >> (parameters / kOrientationCount);
   require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
   blocks.reserve(get_cut().node_count);
   for (const WordGraph::NodeIndex node : order_cut_nodes(board, graph, get_cut())) {
     MatrixBlock block{.node = node,
                       .first_band = band_count,
                       .first_boundary = static_cast<std::uint32_t>(boundaries.size()),
-                      .stored_side = choose_stored_side(board, graph.get_suffix(node))};
+                      .stored_side = choose_stored_side(board, graph, node)};
     block.strip_counts = divide_block(graph, node, max_area, boundaries);
     const auto [row_strip_count, column_strip_count] = block.strip_counts;
     require_band_count(band_count + (static_cast<double>(row_strip_count) * column_strip_count),
@@ -110,8 +126,9 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
 MatrixParameters MatrixPlan::compute_small_band_parameters() const {
   constexpr double kBandsPerBlock = 4;
   const double area = graph.count_words() / get_cut().node_count / kBandsPerBlock;
-  const auto halving_count = static_cast<std::uint32_t>(
-      std::log2(kMaxMatrixArea / std::clamp<double>(area, 1, kMaxMatrixArea)));
+  const double max_area = choose_max_area(graph);
+  const auto halving_count =
+      static_cast<std::uint32_t>(std::log2(max_area / std::clamp<double>(area, 1, max_area)));
   return (parameters % kOrientationCount) + (kOrientationCount * halving_count);
 }
 

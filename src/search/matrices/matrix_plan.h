@@ -42,7 +42,7 @@ struct MatrixBand {
 };
 
 // Identifies one plan of a puzzle: its Orientation, plus kOrientationCount times the number of
-// halvings of kMaxMatrixArea. Moves between bands cost more than cache misses, so only tests halve.
+// halvings of its matrices' area. Only tests halve it.
 using MatrixParameters = std::uint32_t;
 
 // What a MatrixPlan may cost.

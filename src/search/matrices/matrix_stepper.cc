@@ -183,6 +183,8 @@ class MatrixStepper final : public DepthStepper {
   void plan_prefetches(const Band& band) {
     // A thin depth reads little of the tables.
     constexpr std::size_t kMaxTableBytesPerRecordByte = 32;
+    // A larger record would leave the cache before its visit, and the processor prefetches it.
+    constexpr std::size_t kMaxRecordBytes = 16 << 10;
     scratch_.prefetches.clear();
     std::size_t parent_bytes = 0;
     for (const RecordView& record : band.records[kPreviousRole])
@@ -191,7 +193,7 @@ class MatrixStepper final : public DepthStepper {
       for (const RecordView& record : band.records[role]) {
         __builtin_prefetch(record.payload.data());
         __builtin_prefetch(record.payload.data() + record.payload.size() - 1);
-        if (record.payload.size() > 128)
+        if (record.payload.size() > 128 && record.payload.size() < kMaxRecordBytes)
           scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
     }
@@ -206,7 +208,7 @@ class MatrixStepper final : public DepthStepper {
     }
   }
 
-  void distribute_records(const Band& band) {
+  void distribute_records(const Band& band, Task& task) {
     for (MatrixVisit& visit : visits_) {
       for (auto* records :
            {&visit.parents[kPrefixSide], &visit.parents[kSuffixSide], &visit.previous})
@@ -214,16 +216,17 @@ class MatrixStepper final : public DepthStepper {
       visit.older.clear();
       visit.candidates.clear();
     }
-    for (const auto& [prefix, payload] : band.records[kOlderRole])
-      visits_[read_index_in_band(payload)].older.push_back(payload);
-    for (const auto& [prefix, payload] : band.records[kCandidateRole])
-      visits_[read_index_in_band(payload)].candidates.push_back(payload);
+    for (const RecordView& record : band.records[kOlderRole])
+      visits_[read_index_in_band(record.payload)].older.push_back(record);
+    for (const RecordView& record : band.records[kCandidateRole])
+      visits_[read_index_in_band(record.payload)].candidates.push_back(record);
     // A conversion can leave more records than a band has matrices.
     previous_buffers_.resize(
         std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
     auto buffer = previous_buffers_.begin();
     const PanelRange range = band.tables->layout.get_range(band.tables->layout.stored_side);
     for (const auto& [prefix, payload] : band.records[kPreviousRole]) {
+      task.output.read_digests[kPreviousRole] += compute_record_digest({prefix, payload});
       const MatrixIndex index = read_index_in_band(payload);
       const PanelRecord record = unpack_record(payload, *buffer++, range);
       visits_[index].previous.push_back(record);
@@ -233,13 +236,16 @@ class MatrixStepper final : public DepthStepper {
   }
 
   void visit_band(const Band& band, Task& task) {
-    distribute_records(band);
+    distribute_records(band, task);
     MatrixIndex matrix = band.index * kMatricesPerBand;
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
       if (visit.parents[kPrefixSide].empty() && visit.parents[kSuffixSide].empty() &&
-          visit.candidates.empty())
+          visit.candidates.empty()) {
+        add_read_digests(kOlderRole, visit.older, task);
         continue;
+      }
+      visit.read_digests = &task.output.read_digests;
       visit.tables = band.tables.get();
       visit.layout = band.tables->layout;
       visit.move_parity = plan_.move_parity;
@@ -250,8 +256,6 @@ class MatrixStepper final : public DepthStepper {
       send_crossings(visit, scratch_, successors_);
       clear_matrix(visit, scratch_);
     }
-    // The records are in the cache by now.
-    for (const RunRole role : kMatrixInputRoles) add_read_digests(role, band.records[role], task);
   }
 
   void write_record(RecordWriter& writer, MatrixIndex matrix, const PanelRecord& record,

@@ -38,16 +38,19 @@ HWY_INLINE ByteBits find_nonzero_bytes(const std::uint8_t* bytes) {
 
 #if HWY_TARGET != HWY_AVX3_DL
 // Appends those of the 16 bytes at `input` that are in `bits`. It can overwrite 16 bytes.
-HWY_INLINE void compress_bytes(const std::uint8_t* input, std::uint16_t bits, std::uint8_t*& output) {
+HWY_INLINE void compress_bytes(const std::uint8_t* input, std::uint16_t bits,
+                               std::uint8_t*& output) {
 #if HWY_TARGET == HWY_SCALAR
   for (; bits != 0; bits &= bits - 1) *output++ = input[std::countr_zero(bits)];
 #else
-  static constexpr std::array kIndices{list_selection_indices<8, false>(), list_selection_indices<8, false, 8>()};
+  static constexpr std::array kIndices{list_selection_indices<8, false>(),
+                                       list_selection_indices<8, false, 8>()};
   const hn::Full64<std::uint8_t> half_tag;
   const auto bytes = hn::LoadU(hn::Full128<std::uint8_t>(), input);
   visit_indices<2>([&](std::size_t half) HWY_ATTR {
     const std::uint8_t half_bits = bits >> (8 * half);
-    const auto indices = hn::LoadU(half_tag, reinterpret_cast<const std::uint8_t*>(&kIndices[half][half_bits]));
+    const auto indices =
+        hn::LoadU(half_tag, reinterpret_cast<const std::uint8_t*>(&kIndices[half][half_bits]));
     hn::StoreU(hn::TableLookupBytes(bytes, indices), half_tag, output);
     output += hwy::PopCount(half_bits);
   });
@@ -66,17 +69,21 @@ HWY_INLINE hn::Vec<Tag> expand_bytes(Tag tag, const std::uint8_t*& input, ByteBi
   return hn::Set(tag, word);
 #elif HWY_TARGET == HWY_AVX2
   // A byte's index is the prefix sum of the bits of its block, minus 1. The others become -1.
-  const auto repeat_blocks = [](std::uint64_t low, std::uint64_t high) HWY_ATTR {
-    return _mm256_setr_epi64x(low, high, low, high);
-  };
+  const auto repeat_blocks = [](std::uint64_t low, std::uint64_t high)
+                                 HWY_ATTR { return _mm256_setr_epi64x(low, high, low, high); };
   constexpr std::uint64_t kOnes = 0x0101010101010101;
-  const __m256i spread_bits = _mm256_shuffle_epi8(_mm256_set1_epi32(bits), _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes));
-  const __m256i flags = _mm256_min_epu8(_mm256_and_si256(spread_bits, _mm256_set1_epi64x(0x8040201008040201)), _mm256_set1_epi8(1));
+  const __m256i spread_bits = _mm256_shuffle_epi8(
+      _mm256_set1_epi32(bits), _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes));
+  const __m256i flags = _mm256_min_epu8(
+      _mm256_and_si256(spread_bits, _mm256_set1_epi64x(0x8040201008040201)), _mm256_set1_epi8(1));
   __m256i sums = _mm256_mullo_epi32(flags, _mm256_set1_epi8(1));
-  sums = _mm256_add_epi8(sums, _mm256_shuffle_epi8(sums, repeat_blocks(0x0303030380808080, 0x0B0B0B0B80808080)));
+  sums = _mm256_add_epi8(
+      sums, _mm256_shuffle_epi8(sums, repeat_blocks(0x0303030380808080, 0x0B0B0B0B80808080)));
   sums = _mm256_add_epi8(sums, _mm256_shuffle_epi8(sums, repeat_blocks(0x80 * kOnes, 7 * kOnes)));
   const __m256i indices = _mm256_add_epi8(_mm256_sign_epi8(sums, flags), _mm256_set1_epi8(-1));
-  const __m256i bytes = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(input + hwy::PopCount(bits & 0xFFFF)), reinterpret_cast<const __m128i*>(input));
+  const __m256i bytes =
+      _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(input + hwy::PopCount(bits & 0xFFFF)),
+                          reinterpret_cast<const __m128i*>(input));
   input += hwy::PopCount(bits & 0xFFFFFFFF);
   return hn::BitCast(tag, Part{_mm256_shuffle_epi8(bytes, indices)});
 #else
@@ -162,7 +169,8 @@ HWY_INLINE Part keep_first_words(Part part, std::uint32_t offset, std::uint32_t 
 }
 
 // Writes those of the `count` headers get_part(index) that have a word, and returns their end.
-HWY_INLINE std::uint32_t* remove_empty_headers(std::size_t count, std::uint32_t* output, const auto& get_part) {
+HWY_INLINE std::uint32_t* remove_empty_headers(std::size_t count, std::uint32_t* output,
+                                               const auto& get_part) {
   for (std::uint32_t index = 0; index < count; index += kPartLaneCount) {
     const Part part = keep_first_words(get_part(index), index, count);
     const LaneBits lane_bits = find_nonzero_lanes(hn::ShiftLeft<kPanelWordCount>(part));

@@ -69,7 +69,8 @@ struct DenseMatrix {
       const LaneBits word_bits = load_half_word(&header, 0);
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
         // A shuffle writes the same single part of all its panels, so this is predictable.
-        if (kPartLaneCount < kPanelWordCount && (word_bits >> offset) % (1U << kPartLaneCount) == 0) return;
+        if (kPartLaneCount < kPanelWordCount && (word_bits >> offset) % (1U << kPartLaneCount) == 0)
+          return;
         merge_part(read_part(word_bits, offset, words), matrix.get_panel(index) + offset);
       });
       matrix.flags[index] = 1;
@@ -124,7 +125,9 @@ struct DenseMatrix {
       std::memcpy(&header, &word_bits, sizeof(word_bits));
       if constexpr (!kClearsPanels) matrix.flags[index] = output.word - first_word;
     }
-    output.header = remove_empty_headers(headers.size(), output.header, [&](std::size_t index) HWY_ATTR { return load_part(&headers[index]); });
+    output.header = remove_empty_headers(headers.size(), output.header,
+                                         [&](std::size_t index)
+                                             HWY_ATTR { return load_part(&headers[index]); });
     return output.get_record(first);
   }
 

@@ -60,7 +60,8 @@ HWY_INLINE LaneBits find_nonzero_lanes(Part part) {
 
 // Returns, for each set of lanes, the indices that move them to the front, or with kIsInverse the
 // front lanes to them. They start at kOffset, and the other lanes have kUnusedIndex.
-template <std::int8_t kLaneCount, bool kIsInverse, std::int8_t kOffset = 0, std::int8_t kUnusedIndex = kIsInverse ? -128 : 0>
+template <std::int8_t kLaneCount, bool kIsInverse, std::int8_t kOffset = 0,
+          std::int8_t kUnusedIndex = kIsInverse ? -128 : 0>
 constexpr auto list_selection_indices() {
   std::array<std::array<std::int8_t, kLaneCount>, 1 << kLaneCount> indices{};
   for (std::size_t bits = 0; bits < indices.size(); ++bits) {

@@ -24,6 +24,7 @@ PanelRecord SuccessorBuffer::get_batch(KeyWord key) {
 }
 
 PanelRecord SuccessorBuffer::concatenate_batches() {
+  if (matrix_batches_.size() == 1) return matrix_batches_[0];
   std::size_t header_count = 0;
   std::size_t word_count = 0;
   for (const PanelRecord& batch : matrix_batches_) {
