@@ -290,6 +290,15 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
     max_load = std::min(max_load, std::max(load_ / thread_count / kFirstTasksPerThread,
                                            get_min_task_key_count() * kLoadPerKey));
   }
+  // A running task holds both its input and its output, so all of them get a small part of a depth.
+  if (has_matrices(state_)) {
+    constexpr std::uint64_t kTasksPerThread = 12;
+    const std::uint64_t min_key_count =
+        std::max(get_task_key_count() / 16, get_min_task_key_count());
+    max_load = std::min(max_load,
+                        std::max(compute_load(weight_runs(runs)) / thread_count / kTasksPerThread,
+                                 min_key_count * kLoadPerKey));
+  }
   add_step_tasks(plan, runs, subtract_intervals(open_intervals, lookahead.list_intervals()),
                  max_load);
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
