@@ -51,22 +51,24 @@ std::uint32_t divide_side(const WordGraph& graph, WordGraph::NodeIndex node, Sid
 }  // namespace
 
 std::array<std::uint32_t, 2> divide_block(const WordGraph& graph, WordGraph::NodeIndex node,
-                                          std::uint32_t max_area,
+                                          std::uint32_t max_area, Side mobile_side,
                                           std::vector<ByParity>& boundaries) {
-  const auto& [row_counts, column_counts] = graph.get_node(node).path_counts;
-  const Side short_side =
-      std::ranges::max(row_counts) < std::ranges::max(column_counts) ? kPrefixSide : kSuffixSide;
-  // Square bands have the fewest lines, and so the smallest tables.
-  const std::uint32_t max_short_size = 1U << (std::bit_width(max_area) / 2);
+  const std::uint32_t other_size =
+      std::ranges::max(graph.get_node(node).path_counts[get_other_side(mobile_side)]);
+  // Nearly square bands have the fewest lines, and so the smallest tables.
+  const std::uint32_t max_mobile_size =
+      std::min({std::max(1U << ((std::bit_width(max_area) + 1) / 2), max_area / other_size),
+                max_area, kMaxMatrixLineCount});
   const std::size_t first_index = boundaries.size();
-  const std::uint32_t short_size = divide_side(graph, node, short_side, max_short_size, boundaries);
+  const std::uint32_t mobile_size =
+      divide_side(graph, node, mobile_side, max_mobile_size, boundaries);
   const std::size_t middle_index = boundaries.size();
-  divide_side(graph, node, get_other_side(short_side),
-              std::min(max_area / short_size, kMaxMatrixLineCount), boundaries);
+  divide_side(graph, node, get_other_side(mobile_side),
+              std::min(max_area / mobile_size, kMaxMatrixLineCount), boundaries);
   std::array<std::uint32_t, 2> strip_counts{};
-  strip_counts[short_side] = middle_index - first_index + 1;
-  strip_counts[get_other_side(short_side)] = boundaries.size() - middle_index + 1;
-  if (short_side == kSuffixSide) {
+  strip_counts[mobile_side] = middle_index - first_index + 1;
+  strip_counts[get_other_side(mobile_side)] = boundaries.size() - middle_index + 1;
+  if (mobile_side == kSuffixSide) {
     std::ranges::rotate(std::span(boundaries).subspan(first_index),
                         std::span(boundaries).subspan(middle_index).begin());
   }

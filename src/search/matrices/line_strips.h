@@ -24,9 +24,10 @@ struct LineStrip {
 // Returns the number of strips of each side.
 //
 // A boundary separates lines that differ as near to the cut as possible, because only a move that
-// changes such an item can cross it.
+// changes such an item can cross it. Such a move is a product, so the strips of `mobile_side` are
+// the larger ones.
 std::array<std::uint32_t, 2> divide_block(const WordGraph& graph, WordGraph::NodeIndex node,
-                                          std::uint32_t max_area,
+                                          std::uint32_t max_area, Side mobile_side,
                                           std::vector<ByParity>& boundaries);
 
 }  // namespace neroli

@@ -61,12 +61,10 @@ std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const 
 
 // Prefers the side with fewer panels. Inner moves of the other side need two transpositions, unless
 // it has no empty cell, and so no such move.
-Side choose_stored_side(const ItemBoard& board, const WordGraph& graph, WordGraph::NodeIndex node) {
+Side choose_stored_side(const std::array<ByParity, 2>& line_counts,
+                        std::array<int, 2> empty_counts) {
   // Rows are measurably denser than columns of the same length.
   constexpr std::array<std::uint64_t, 2> kPanelCosts{3, 4};
-  const std::array<ByParity, 2>& line_counts = graph.get_node(node).path_counts;
-  const int suffix_empty_count = board.count_empty_items(graph.get_suffix(node).counts);
-  const std::array empty_counts{board.get_empty_count() - suffix_empty_count, suffix_empty_count};
   const auto estimate_cost = [&](Side side) {
     const std::uint64_t bit_count = std::ranges::max(line_counts[get_other_side(side)]);
     return (bit_count + kPanelBitCount - 1) / kPanelBitCount * std::ranges::max(line_counts[side]) *
@@ -110,11 +108,16 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
   require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
   blocks.reserve(get_cut().node_count);
   for (const WordGraph::NodeIndex node : order_cut_nodes(board, graph, get_cut())) {
-    MatrixBlock block{.node = node,
-                      .first_band = band_count,
-                      .first_boundary = static_cast<std::uint32_t>(boundaries.size()),
-                      .stored_side = choose_stored_side(board, graph, node)};
-    block.strip_counts = divide_block(graph, node, max_area, boundaries);
+    const int suffix_empty_count = board.count_empty_items(graph.get_suffix(node).counts);
+    const std::array empty_counts{board.get_empty_count() - suffix_empty_count, suffix_empty_count};
+    MatrixBlock block{
+        .node = node,
+        .first_band = band_count,
+        .first_boundary = static_cast<std::uint32_t>(boundaries.size()),
+        .stored_side = choose_stored_side(graph.get_node(node).path_counts, empty_counts)};
+    const Side mobile_side =
+        std::ranges::max(kSides, {}, [&](Side side) { return empty_counts[side]; });
+    block.strip_counts = divide_block(graph, node, max_area, mobile_side, boundaries);
     const auto [row_strip_count, column_strip_count] = block.strip_counts;
     require_band_count(band_count + (static_cast<double>(row_strip_count) * column_strip_count),
                        limits);
