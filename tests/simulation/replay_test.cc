@@ -119,6 +119,20 @@ TEST(ReplayTest, FullLogIsReplacedByACheckpoint) {
   EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.1);
 }
 
+TEST(ReplayTest, NodeWhoseLogTakesTheSpaceForItsSpillsStaysInTheSearch) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 12'000;
+  scenario.tuning.max_frame_size = 256;
+  RunningJob job(scenario, 5);
+  Disk& disk = job.simulator.get_disk(1);
+  disk.set_capacity(disk.get_used_bytes() + 55'000);
+  ASSERT_TRUE(job.simulator.run_until([&] { return job.count_probes("engine.recovery") > 0; }, 1h));
+  EXPECT_EQ(job.count_probes("engine.release_space_for_spills"), 1);
+  const std::size_t depth = job.wait_for_depth(0, 0).progress.value().depth_histogram.size();
+  EXPECT_EQ(job.wait_for_depth(0, depth + 2).progress.value().node_count, 3);
+  job.verify_result(0);
+}
+
 TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
   RunningJob job(create_long_job_scenario(3, 1));
   for (NodeId node_id = 0; node_id < 3; ++node_id) {

@@ -22,6 +22,10 @@ class SnapshotSchedule {
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
  private:
+  // Returns the interval at which checkpoints cost as much time as they are expected to save, or 0
+  // if no copy has been timed.
+  [[nodiscard]] Duration compute_break_even_interval(const wire::SearchState& state,
+                                                     Duration search_time) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
 
   const Environment& environment_;
@@ -31,7 +35,10 @@ class SnapshotSchedule {
   std::uint64_t checkpoint_step_count_ = 0;  // step_count_ at its last checkpoint.
   TimePoint checkpoint_time_ = start_time_;
   TimePoint snapshot_time_ = start_time_;
-  // Since that time.
+  // The members' means in the last round. A step writes about as much as a snapshot holds.
+  std::uint64_t snapshot_bytes_ = 0;
+  std::uint64_t free_disk_bytes_ = 0;
+  // Since snapshot_time_.
   Duration write_time_{};  // The mean over the members.
   bool has_spilled_ = false;
   bool has_full_log_ = false;

@@ -20,20 +20,41 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     return nullptr;
   }
 
-  // Runs one step per second on three members. Each checkpoint is confirmed at once.
-  std::vector<int> list_checkpoint_seconds(std::uint32_t width, std::uint64_t recovery_count) {
+  struct Search {
+    std::uint32_t width = 8;
+    std::uint32_t thread_count = 1;
+    std::uint64_t recovery_count = 0;
+    std::uint64_t copy_milliseconds = 0;  // Of one member's snapshot; 0 if it has not been timed.
+    std::uint64_t free_snapshot_count = 100;
+  };
+
+  // Runs one step per second for 30 s. Each checkpoint is confirmed at once.
+  std::vector<int> list_checkpoint_seconds(const Search& search) {
+    constexpr std::uint64_t kSnapshotBytes = 100'000'000;
     Environment environment;
     environment.clock = this;
-    environment.roster = std::make_shared<Roster>(3);
+    environment.roster = std::make_shared<Roster>(search.width);
     const SearchTuning tuning;
     SnapshotSchedule schedule(environment, tuning);
     wire::SearchState state;
-    for (NodeId node_id = 0; node_id < 3; ++node_id) state.add_members()->set_node_id(node_id);
-    state.set_width(width);
+    wire::RoundSummary summary;
+    for (NodeId node_id = 0; node_id < search.width; ++node_id) {
+      state.add_members()->set_node_id(node_id);
+      summary.add_busy_microseconds(0);
+      add_sum(*summary.mutable_counters(), kOutputByteCounter, kSnapshotBytes);
+      add_sum(*summary.mutable_counters(), kFreeDiskByteCounter,
+              search.free_snapshot_count * kSnapshotBytes);
+    }
+    state.set_width(search.width);
+    state.set_thread_count(search.thread_count);
     state.set_progress(1'000'000'000);
-    add_sum(*state.mutable_counters(), kRecoveryCounter, recovery_count);
+    SumList& counters = *state.mutable_counters();
+    add_sum(counters, kRecoveryCounter, search.recovery_count);
+    add_sum(counters, kCopyMicrosecondCounter, 1000 * search.copy_milliseconds);
+    add_sum(counters, kTimedCopyByteCounter, search.copy_milliseconds > 0 ? kSnapshotBytes : 0);
+    schedule.add_round(state, summary);
     std::vector<int> seconds;
-    for (int second = 1; second <= 10; ++second) {
+    for (int second = 1; second <= 30; ++second) {
       time_ += std::chrono::seconds(1);
       wire::RoundSummary directives;
       schedule.add_directives(state, directives);
@@ -42,7 +63,7 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
       state.set_step(second);
       state.set_saves_snapshot(true);
       state.set_pending_checkpoint_step(second);
-      schedule.add_round(state, {});
+      schedule.add_round(state, summary);
       state.set_checkpoint_step(second);
       state.clear_pending_checkpoint_step();
     }
@@ -53,19 +74,32 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
   TimePoint time_;
 };
 
-TEST_F(SnapshotScheduleTest, DistributedSearchWithoutAFailureMakesFewerCheckpoints) {
-  EXPECT_THAT(list_checkpoint_seconds(/*width=*/3, /*recovery_count=*/0),
-              ElementsAre(1, 3, 5, 7, 9));
+TEST_F(SnapshotScheduleTest, CheapCheckpointsFollowEachFifthOfTheSearchTime) {
+  const auto expected_seconds = ElementsAre(1, 2, 3, 4, 5, 7, 9, 12, 15, 19, 24, 30);
+  EXPECT_THAT(list_checkpoint_seconds({}), expected_seconds);
+  EXPECT_THAT(list_checkpoint_seconds({.copy_milliseconds = 10}), expected_seconds);
 }
 
-TEST_F(SnapshotScheduleTest, CheckpointsAreFrequentAfterARecovery) {
-  EXPECT_THAT(list_checkpoint_seconds(/*width=*/3, /*recovery_count=*/1),
-              ElementsAre(1, 2, 3, 4, 5, 7, 9));
+TEST_F(SnapshotScheduleTest, ExpensiveCheckpointsAreRarer) {
+  EXPECT_THAT(list_checkpoint_seconds({.copy_milliseconds = 500}), ElementsAre(6, 16, 29));
 }
 
-TEST_F(SnapshotScheduleTest, CheckpointsAreFrequentWhileNoOtherMemberLogsTheOutput) {
-  EXPECT_THAT(list_checkpoint_seconds(/*width=*/1, /*recovery_count=*/0),
-              ElementsAre(1, 2, 3, 4, 5, 7, 9));
+TEST_F(SnapshotScheduleTest, WideSearchMakesFewerCheckpoints) {
+  EXPECT_THAT(list_checkpoint_seconds({.width = 64, .copy_milliseconds = 500}), ElementsAre(12));
+}
+
+TEST_F(SnapshotScheduleTest, RecoveryMakesCheckpointsMoreFrequent) {
+  EXPECT_THAT(list_checkpoint_seconds({.recovery_count = 1, .copy_milliseconds = 500}),
+              ElementsAre(3, 8, 15, 24));
+}
+
+TEST_F(SnapshotScheduleTest, CopiesCostMembersWithManyThreadsLess) {
+  EXPECT_THAT(list_checkpoint_seconds({.thread_count = 8, .copy_milliseconds = 500}),
+              ElementsAre(2, 5, 9, 14, 20, 27));
+}
+
+TEST_F(SnapshotScheduleTest, RequestsNoCheckpointThatTheDisksCannotHold) {
+  EXPECT_THAT(list_checkpoint_seconds({.free_snapshot_count = 2}), testing::IsEmpty());
 }
 
 }  // namespace

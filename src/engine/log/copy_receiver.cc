@@ -30,9 +30,8 @@ void write_fragment(wire::EntryFragment& fragment, EntriesByIndex& entries,
 }
 
 // Spilled runs and the node's own snapshots come first. Blocks, and throws StorageError.
-void require_copy_space(FileSystem& file_system, std::uint64_t byte_count) {
-  constexpr std::uint64_t kMinFreeFactor = 3;
-  if (file_system.get_free_bytes() / kMinFreeFactor < byte_count)
+void require_copy_space(FileSystem& file_system, std::uint64_t byte_count, bool compresses) {
+  if (!has_space_for_snapshot(file_system.get_free_bytes(), byte_count, compresses))
     throw StorageError(fmt::format("no space for copies with byte_count={}", byte_count));
 }
 
@@ -73,12 +72,17 @@ void CopyReceiver::handle_offer(NodeId sender, const wire::CopyPart& part) {
     header.set_sender_id(sender);
     transfer->entries[index] = {header, {.file = log_->begin_copy(header)}};
     transfer->byte_count += part.offer(index).byte_count();
+    transfer->is_compressed |= header.is_compressible();
   }
   transfers_[sender] = transfer;
   send_copy_reply(*environment_.network, sender, part, std::move(reply));
 }
 
 void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
+  if (!log_->accepts_copies()) {
+    transfers_.erase(sender);
+    return refuse_copy(*environment_.network, sender, part);
+  }
   if (part.sequence() == 0) return handle_offer(sender, part);
   const auto found = transfers_.find(sender);
   // Without a reply, the part would occupy the window that all jobs of `sender` share.
@@ -95,7 +99,8 @@ void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
   environment_.file_executor->submit_work(
       [transfer, shared_part, complete_entries, file_system = environment_.file_system] {
         const auto failure = capture_failure([&] {
-          if (shared_part->sequence() == 1) require_copy_space(*file_system, transfer->byte_count);
+          if (shared_part->sequence() == 1)
+            require_copy_space(*file_system, transfer->byte_count, transfer->is_compressed);
           EntriesByIndex entries;
           for (wire::EntryFragment& fragment : *shared_part->mutable_fragments())
             write_fragment(fragment, transfer->entries, entries);

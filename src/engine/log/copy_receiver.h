@@ -27,6 +27,7 @@ class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
   struct Transfer {
     std::uint64_t id = 0;
     std::uint32_t next_sequence = 1;
+    bool is_compressed = false;
     std::uint64_t byte_count = 0;
     // The incomplete ones, by their index in the offer. After the offer, the file thread owns them.
     std::map<std::uint32_t, LogEntry> entries;

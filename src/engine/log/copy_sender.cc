@@ -182,6 +182,7 @@ std::vector<NodeId> CopySender::list_receivers() const {
 
 void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
   transfer.id = environment_.generate_random();
+  transfer.start_time = environment_.clock->get_time();
   wire::CopyPart part;
   for (std::uint32_t index = 0; index < entries.size(); ++index) {
     const LogEntry& entry = *entries[index];
@@ -234,9 +235,19 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   }
   restart_timeout(*transfer);
   skip_obsolete_fragments(*transfer);
-  if (transfer->unanswered_parts.empty() && transfer->unsent_fragments.empty())
+  if (transfer->unanswered_parts.empty() && transfer->unsent_fragments.empty()) {
+    record_duration(*transfer);
     end_transfer(sender);
+  }
   window_->send_parts();
+}
+
+// The duration of a small transfer is mostly its round trips.
+void CopySender::record_duration(const Transfer& transfer) {
+  if (transfer.sent_bytes < 2 * node_.tuning.max_frame_size) return;
+  add_sum(counters_->pending, kTimedCopyByteCounter, transfer.sent_bytes);
+  add_sum(counters_->pending, kCopyMicrosecondCounter,
+          (environment_.clock->get_time() - transfer.start_time) / std::chrono::microseconds(1));
 }
 
 void CopySender::skip_obsolete_fragments(Transfer& transfer) const {
@@ -266,6 +277,7 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
     return;
   }
 
+  transfer->sent_bytes += byte_count;
   const auto part = std::make_shared<wire::CopyPart>();
   part->set_sequence(transfer->reply_count + transfer->unanswered_parts.size());
   transfer->unanswered_parts.push_back(

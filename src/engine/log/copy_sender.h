@@ -61,6 +61,8 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
     NodeId receiver = 0;
     std::uint64_t id = 0;
     std::uint32_t reply_count = 0;
+    TimePoint start_time;
+    std::uint64_t sent_bytes = 0;                            // Before compression.
     std::map<std::uint32_t, OfferedEntry> unstored_entries;  // By index in the offer.
     std::deque<Fragment> unsent_fragments;
     std::deque<UnansweredPart> unanswered_parts;
@@ -75,6 +77,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   void skip_obsolete_fragments(Transfer& transfer) const;
   // Ends `transfer` instead if it has no unsent fragment and no unanswered part.
   void send_next_part(const std::shared_ptr<Transfer>& transfer);
+  void record_duration(const Transfer& transfer);
   void restart_timeout(Transfer& transfer);
   void send_message(const Transfer& transfer, wire::CopyPart part);
   void remove_transfer(NodeId receiver);

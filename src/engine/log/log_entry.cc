@@ -96,6 +96,10 @@ std::uint64_t count_content_bytes(const EntryContent& content) {
   return byte_count;
 }
 
+bool has_space_for_snapshot(std::uint64_t free_bytes, std::uint64_t byte_count, bool compresses) {
+  return free_bytes / (compresses ? 2 : 3) >= byte_count;
+}
+
 std::vector<EntryContent> divide_content(const EntryContent& content, std::uint64_t byte_count) {
   std::vector<EntryContent> parts;
   std::uint64_t part_size = byte_count;

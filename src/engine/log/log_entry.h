@@ -57,6 +57,10 @@ EncodedBlocks encode_blocks(const EntryContent& content, bool compresses);
 
 std::uint64_t count_content_bytes(const EntryContent& content);
 
+// Returns true if a disk with `free_bytes` can take a snapshot of `byte_count` bytes before
+// compression, and keeps space for a second one, for output entries and for spilled runs.
+bool has_space_for_snapshot(std::uint64_t free_bytes, std::uint64_t byte_count, bool compresses);
+
 // Divides `content` into nonempty parts of about `byte_count` bytes. The runs that a step frees
 // come before those that outlive it.
 std::vector<EntryContent> divide_content(const EntryContent& content, std::uint64_t byte_count);

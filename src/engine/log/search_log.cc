@@ -17,6 +17,9 @@ constexpr std::size_t kMaxWriteBatchSize = std::size_t{1} << 20;
 // Smaller entries are deferred, and freed on the event thread.
 constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
 constexpr int kSyncsPerSnapshotInterval = 4;
+// The output entries before the checkpoint help only if both copies of a part of it are lost, and
+// only as a whole.
+constexpr std::uint64_t kMaxOldOutputBytes = std::uint64_t{1} << 30;
 
 std::uint64_t estimate_index_bytes(const LogEntry& entry) {
   return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
@@ -115,10 +118,15 @@ void SearchLog::release_entries(EntryList entries) {
 
 void SearchLog::save_entry(LogEntry entry, bool may_defer) {
   if (entries_.contains(get_entry_key(entry.header))) return;
-  // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
-  if (is_snapshot(entry) && !entry.header.is_checkpoint() &&
-      std::exchange(is_saving_snapshot_, true))
-    return;
+  if (is_snapshot(entry) && !entry.header.is_checkpoint()) {
+    // The loss of a member is likelier than that of all power, so the output entries come first.
+    if (entry.header.state().width() > 1 &&
+        !has_space_for_snapshot(free_bytes_, count_content_bytes(entry.content),
+                                entry.header.is_compressible()))
+      return record_probe("engine.skip_large_snapshot");
+    // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
+    if (std::exchange(is_saving_snapshot_, true)) return;
+  }
   may_defer &=
       !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;
   const EntryKey key = get_entry_key(entry.header);
@@ -185,14 +193,22 @@ void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written
 }
 
 std::shared_ptr<EntryWriter> SearchLog::begin_output() {
-  if (!output_file_) output_file_ = create_file();
+  if (has_released_space_) return nullptr;
+  // A seed needs the step before its own, which must not keep all earlier ones on the disk.
+  if (!output_file_ || output_file_bytes_ > std::max(output_bytes_ / 8, 4 * kLargeEntryBytes)) {
+    output_file_ = create_file();
+    output_file_bytes_ = 0;
+  }
   return create_writer(output_file_);
 }
 
 void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& header) {
   writer.finish_entry(std::make_shared<LogEntry>(LogEntry{header}),
                       [this, self = shared_from_this()](std::optional<LogEntry> written) {
-                        if (written && !is_closed_) return add_entry(std::move(*written));
+                        if (written && !is_closed_ && !has_released_space_) {
+                          output_file_bytes_ += count_content_bytes(written->content);
+                          return add_entry(std::move(*written));
+                        }
                         output_file_ = nullptr;
                         remove_unused_files();
                       });
@@ -251,7 +267,7 @@ void SearchLog::sync_files(std::function<void()> completion) {
 void SearchLog::maintain_files() {
   maintenance_time_ = TimePoint::max();
   sync_files([] {});
-  const auto free_bytes = std::make_shared<std::uint64_t>(~std::uint64_t{0});
+  const auto free_bytes = std::make_shared<std::uint64_t>(kMaxFreeBytes);
   environment_.file_executor->submit_work(
       [free_bytes, file_system = environment_.file_system] {
         capture_failure([&] { *free_bytes = file_system->get_free_bytes(); });
@@ -259,16 +275,39 @@ void SearchLog::maintain_files() {
       [this, self = shared_from_this(), free_bytes] {
         maintenance_time_ = environment_.clock->get_time() +
                             node_.tuning.snapshot_interval / kSyncsPerSnapshotInterval;
-        is_full_ = output_bytes_ > *free_bytes;
+        free_bytes_ = std::min(*free_bytes, kMaxFreeBytes);
+        is_full_ = output_bytes_ > free_bytes_;
+        if (is_full_ || output_bytes_ > kMaxOldOutputBytes) {
+          keeps_old_outputs_ = false;
+          remove_obsolete_entries();
+        }
         remove_entries([&](const LogEntry& entry) {
           return is_snapshot(entry) && entry.header.is_copy() &&
-                 count_content_bytes(entry.content) > *free_bytes;
+                 count_content_bytes(entry.content) > free_bytes_;
         });
-        if (output_bytes_ / 2 <= *free_bytes) return;
+        if (output_bytes_ / 2 <= free_bytes_) return;
         record_probe("engine.discard_full_log");
         output_file_ = nullptr;
         remove_entries(is_output);
       });
+}
+
+bool SearchLog::release_space_for_spills() {
+  const auto is_expendable = [](const LogEntry& entry) {
+    return is_output(entry) || (is_snapshot(entry) && entry.header.is_copy());
+  };
+  std::uint64_t byte_count = 0;
+  for (const auto& [key, entry] : entries_)
+    byte_count += is_expendable(*entry) ? count_content_bytes(entry->content) : 0;
+  // Otherwise the spill has failed for another reason, or would soon fail again.
+  if (has_released_space_ ||
+      byte_count < std::max<std::uint64_t>(free_bytes_ / 8, 8 * node_.tuning.max_frame_size))
+    return false;
+  record_probe("engine.release_space_for_spills");
+  has_released_space_ = true;
+  output_file_ = nullptr;
+  remove_entries(is_expendable);
+  return true;
 }
 
 bool SearchLog::read_state(const wire::SearchState& state) {
@@ -341,7 +380,9 @@ void SearchLog::remove_obsolete_entries() {
     return Age(entry.header.epoch(), entry.header.step());
   };
   Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
+  std::uint64_t seed_step_count = 0;
   for (const auto& [key, entry] : entries_) {
+    if (entry->header.is_seed()) seed_step_count = 1;
     if (is_snapshot(*entry) && entry->content.is_written() && !entry->header.is_copy() &&
         is_in_history(entry->header, state_)) {
       durable_age = std::max(durable_age, get_age(*entry));
@@ -350,7 +391,8 @@ void SearchLog::remove_obsolete_entries() {
   remove_entries([&](const LogEntry& entry) {
     const std::uint64_t step = entry.header.step();
     if (is_output(entry))
-      return is_full_ && step + 1 < std::min(state_.checkpoint_step(), durable_age.second);
+      return !keeps_old_outputs_ &&
+             step + seed_step_count < std::min(state_.checkpoint_step(), durable_age.second);
     if (!is_snapshot(entry))
       return step < state_.first_trace_step() && is_in_history(entry.header, state_);
     if (is_protected(entry.header)) return false;

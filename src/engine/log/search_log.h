@@ -43,7 +43,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void save_kept_snapshot(std::function<void()> completion);
 
   // Returns the writer for the routed runs of one round. The entry exists once finish_output has
-  // written it.
+  // written it. Returns nullptr after release_space_for_spills.
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
 
@@ -87,8 +87,18 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   // Returns true if a checkpoint should replace the output entries.
   [[nodiscard]] bool is_full() const { return is_full_; }
+  // Returns the disk's free space at the last maintenance, at most kMaxFreeBytes.
+  [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
+
+  // For a failed spill. If the output entries and the copies of snapshots take much of the disk,
+  // removes them, stores no further ones, and returns true.
+  bool release_space_for_spills();
+  [[nodiscard]] bool accepts_copies() const { return !has_released_space_; }
 
  private:
+  // The sum over all members must not overflow.
+  static constexpr std::uint64_t kMaxFreeBytes = std::uint64_t{1} << 48;
+
   using Age = std::pair<std::uint64_t, std::uint64_t>;  // The epoch and the step.
 
   // Returns true if the set of protected entries can have changed.
@@ -103,7 +113,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   bool replace_entry(const EntryPointer& entry, const EntryPointer& replacement);
   std::shared_ptr<SegmentFile> create_file();
   std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
-  void write_entry(const EntryPointer& entry, const std::function<void()>& completion = [] {});
+  void write_entry(
+      const EntryPointer& entry, const std::function<void()>& completion = [] {});
   void finish_save(const EntryKey& key, std::optional<LogEntry> written);
   void sync_files(std::function<void()> completion);
   void maintain_files();
@@ -126,6 +137,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<SegmentFile> trace_file_;
 
   std::uint64_t output_bytes_ = 0;
+  std::uint64_t output_file_bytes_ = 0;  // The part of them in output_file_.
+  std::uint64_t free_bytes_ = kMaxFreeBytes;
   // The epoch, step, history and checkpoints of the newest state that this node knows.
   wire::SearchState state_;
   std::optional<std::uint64_t> solution_step_;  // The first known state with a solution.
@@ -134,6 +147,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   bool is_saving_snapshot_ = false;
   bool has_new_snapshot_ = false;
   bool is_full_ = false;
+  bool keeps_old_outputs_ = true;  // Those before the checkpoint.
+  bool has_released_space_ = false;
   bool is_closed_ = false;
 };
 

@@ -123,7 +123,7 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
   }
   if (failure.reporter_id() != node_.node_id) return;
   if (!is_read_error(failure)) {
-    if (failure.cause() == wire::FAILURE_CAUSE_DISK)
+    if (failure.cause() == wire::FAILURE_CAUSE_DISK && !log_.release_space_for_spills())
       counters_.storage_failures.record_failure(failure, progress_);
     return;
   }

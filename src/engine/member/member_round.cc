@@ -298,6 +298,7 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   add_sum(counters, kLateExpansionCounter,
           std::exchange(counters_.late_expansion_counts[driver_id_], 0));
   add_sum(counters, kFullLogCounter, log_.is_full() ? 1 : 0);
+  add_sum(counters, kFreeDiskByteCounter, log_.get_free_bytes());
   add_sum(counters, kCopiedCheckpointCounter,
           job_->copy_sender->has_copies(table_->get_state().pending_checkpoint_step()) ? 1 : 0);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());

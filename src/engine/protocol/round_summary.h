@@ -24,6 +24,9 @@ enum Counter : std::uint8_t {
   kGoalCounter,
   kFullLogCounter,
   kSaveMicrosecondCounter,
+  kCopyMicrosecondCounter,  // The duration of the large transfers of copies.
+  kTimedCopyByteCounter,    // Their bytes, before compression.
+  kFreeDiskByteCounter,     // Meaningful only in the summary of one round.
   kSharedExpansionCounter,  // In rounds of several members.
   kPaddedExpansionCounter,  // The same, had every member expanded as much as the busiest.
   kRecoveryCounter,
