@@ -42,9 +42,13 @@ std::uint64_t choose_trace_interval(std::uint64_t neighbor_count, std::uint64_t 
   constexpr std::uint64_t kMinTraceSize = 100;
   constexpr std::uint64_t kMaxTraceSize = 20'000;
   const std::uint64_t size_limit = std::clamp(frontier_size, kMinTraceSize, kMaxTraceSize);
+  // Storing and copying a depth this large takes longer than a trace across twice the interval.
+  constexpr std::uint64_t kLargeFrontierSize = 100 * kMaxTraceSize;
+  const std::uint64_t max_interval =
+      std::uint64_t{tuning.max_trace_interval} * (frontier_size >= kLargeFrontierSize ? 2 : 1);
   std::uint64_t interval = 1;
   // The estimate is the number of multisets of `interval` moves.
-  for (std::uint64_t size = neighbor_count + 1; interval < tuning.max_trace_interval; ++interval) {
+  for (std::uint64_t size = neighbor_count + 1; interval < max_interval; ++interval) {
     size = size * (neighbor_count + interval + 1) / (interval + 1);
     if (size > size_limit) break;
   }

@@ -32,5 +32,11 @@ TEST(TraceIntervalTest, ShrinksWithMoreNeighborsAndASmallerFrontier) {
   EXPECT_EQ(choose_trace_interval(1000, 1'000'000, tuning), 1);
 }
 
+TEST(TraceIntervalTest, GrowsForLargeDepthsWithFewNeighbors) {
+  const SearchTuning tuning;
+  EXPECT_EQ(choose_trace_interval(3, 2'000'000, tuning), 2 * tuning.max_trace_interval);
+  EXPECT_EQ(choose_trace_interval(17, 2'000'000, tuning), 4);
+}
+
 }  // namespace
 }  // namespace neroli

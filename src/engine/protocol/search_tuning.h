@@ -57,7 +57,8 @@ struct SearchTuning {
   Duration solo_snapshot_interval = std::chrono::seconds(20);
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
-  // At most this many depths lie between two that are retained for the solution trace.
+  // At most this many depths lie between two that are retained for the solution trace, or twice as
+  // many if they are large.
   std::uint32_t max_trace_interval = 8;
   // The trace may always generate this many successors between two retained depths.
   std::uint64_t min_trace_successor_limit = std::uint64_t{1} << 27;
