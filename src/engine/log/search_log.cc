@@ -19,7 +19,9 @@ constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
 constexpr int kSyncsPerSnapshotInterval = 4;
 // The output entries before the checkpoint help only if both copies of a part of it are lost, and
 // only as a whole.
-constexpr std::uint64_t kMaxOldOutputBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kMaxOldOutputBytes = std::uint64_t{512} << 20;
+// A larger routine snapshot does not stay beside two checkpoints and their copies.
+constexpr std::uint64_t kMaxSpareSnapshotBytes = std::uint64_t{128} << 20;
 
 std::uint64_t estimate_index_bytes(const LogEntry& entry) {
   return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
@@ -126,6 +128,13 @@ void SearchLog::save_entry(LogEntry entry, bool may_defer) {
       return record_probe("engine.skip_large_snapshot");
     // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
     if (std::exchange(is_saving_snapshot_, true)) return;
+  }
+  const wire::SearchState& state = entry.header.state();
+  if (entry.header.is_checkpoint() && state.width() > 1 && state.checkpoint_step() > 0) {
+    remove_entries([](const LogEntry& other) {
+      return is_snapshot(other) && !other.header.is_checkpoint() &&
+             count_content_bytes(other.content) > kMaxSpareSnapshotBytes;
+    });
   }
   may_defer &=
       !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;

@@ -69,5 +69,66 @@ TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
   EXPECT_EQ(run_count, kRunCount);
 }
 
+TEST(SearchLogTest, LargeLogKeepsOnlyTheOutputEntriesThatTheSeedOfItsCheckpointNeeds) {
+  constexpr std::uint64_t kCheckpointStep = 4;
+  const auto find_first_output_step = [&](std::uint32_t bytes_per_step) {
+    simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+    Environment& environment = simulator.get_environment(0);
+    const NodeResources node;
+    const auto log = std::make_shared<SearchLog>(environment, node, std::string(64, 'a'), nullptr);
+    log->set_protection_handler([](const wire::EntryHeader& /*header*/) {});
+    const auto file = std::make_shared<SegmentFile>(*environment.file_system, "adopted");
+    LogEntry entry{{}, {.file = file, .blocks = {{.size = bytes_per_step}}}};
+    for (std::uint64_t step = 0; step <= kCheckpointStep; ++step) {
+      entry.header.set_step(step);
+      log->adopt_entry(entry);
+    }
+    entry.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
+    entry.header.set_is_seed(true);
+    entry.header.set_is_checkpoint(true);
+    log->adopt_entry(entry);
+    wire::SearchState state;
+    state.add_step_spans();
+    state.set_step(kCheckpointStep + 1);
+    state.set_checkpoint_step(kCheckpointStep);
+    log->update_checkpoints(state);
+
+    simulator.run_for(node.tuning.snapshot_interval);
+    wire::EntryHeader header;
+    header.set_step(state.step());
+    log->finish_output(*log->begin_output(), header);
+    simulator.run_for(node.tuning.snapshot_interval);
+    return log->list_entries().back()->header.step();
+  };
+  EXPECT_EQ(find_first_output_step(100 << 20), 0);
+  EXPECT_EQ(find_first_output_step(150 << 20), kCheckpointStep - 1);
+}
+
+TEST(SearchLogTest, CheckpointReplacesALargeRoutineSnapshotBeforeItIsWritten) {
+  const auto count_entries = [](std::uint32_t snapshot_bytes) {
+    simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+    Environment& environment = simulator.get_environment(0);
+    NodeResources node;
+    node.run_store = std::make_shared<RunStore>(*environment.file_system, MemoryAccountant(),
+                                                RunStore::Limits());
+    const auto log = std::make_shared<SearchLog>(environment, node, std::string(64, 'a'),
+                                                 std::make_shared<JobCounters>());
+    LogEntry snapshot{{},
+                      {.file = std::make_shared<SegmentFile>(*environment.file_system, "adopted"),
+                       .blocks = {{.size = snapshot_bytes}}}};
+    snapshot.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
+    log->adopt_entry(snapshot);
+    snapshot.content = {};
+    snapshot.header.set_step(1);
+    snapshot.header.set_is_checkpoint(true);
+    snapshot.header.mutable_state()->set_width(2);
+    snapshot.header.mutable_state()->set_checkpoint_step(1);
+    log->save_entry(snapshot);
+    return log->list_entries().size();
+  };
+  EXPECT_EQ(count_entries(100 << 20), 2);
+  EXPECT_EQ(count_entries(200 << 20), 1);
+}
+
 }  // namespace
 }  // namespace neroli
