@@ -121,7 +121,7 @@ Each part is useful and testable alone.
 | --- | --- | --- | --- |
 | 0 | Entries free their runs as they are written. The kept snapshot is evicted under pressure. **Done.** | Memory | `log`, `member` |
 | 1 | Migration of bands, within today's rounds | Most of the speed on many machines | `balance` |
-| 2 | Snapshots without candidates, and the seed step | Half of the snapshots' bytes | `replay`, `create_snapshot` |
+| 2 | Snapshots without candidates. **Done**, without a seed step: see [checkpoint-bytes.md](checkpoint-bytes.md). | Half of the snapshots' bytes | `replay`, `create_snapshot` |
 | 3 | Source slots in routed runs, and digests per sender, beside the global ones. Reports that name their intervals. | Nothing yet; the simulator checks one against the other | `exchange`, `protocol` |
 | 4 | The cut, with a window of 1: rules 3 to 6. Delete the kept snapshot, its eviction and `StepCache`. | 3.7 bytes always; no repeated step | `member`, `replay` |
 | 5 | A suspension that only stops starting tasks, also in a replay; a cut on disk | Leaving in seconds | `driver` |

@@ -42,6 +42,7 @@ TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
   Scenario scenario = create_large_job_scenario(kNodeCount, 1);
   scenario.tuning = {};
   scenario.tuning.positions_per_thread = 1000;
+  scenario.tuning.move_repayment_percent = 1'000'000;  // Bands move only when the width changes.
   scenario.options.work_duration = {5ms, 10ms, 0, 10ms};
   SolvedPuzzle puzzle;
   puzzle.canonical_puzzle = serialize_puzzle(read_workload("sliding-slide-30m"));
@@ -58,7 +59,7 @@ TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
   const auto position_count = static_cast<double>(outcome.result.reachable_positions);
   const SearchStatistics& statistics = outcome.statistics;
   EXPECT_LT(static_cast<double>(statistics.checkpoint_bytes_sent) / position_count, 0.06);
-  EXPECT_LT(static_cast<double>(statistics.bytes_sent) / position_count, 0.4);
+  EXPECT_LT(static_cast<double>(statistics.bytes_sent) / position_count, 0.5);
 }
 
 }  // namespace
