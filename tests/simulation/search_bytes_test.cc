@@ -58,8 +58,10 @@ TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
   ASSERT_EQ(outcome.result.reachable_positions, 31'108'343);
   const auto position_count = static_cast<double>(outcome.result.reachable_positions);
   const SearchStatistics& statistics = outcome.statistics;
-  EXPECT_LT(static_cast<double>(statistics.checkpoint_bytes_sent) / position_count, 0.06);
-  EXPECT_LT(static_cast<double>(statistics.bytes_sent) / position_count, 0.5);
+  const std::uint64_t product_bytes = statistics.bytes_sent - statistics.checkpoint_bytes_sent;
+  EXPECT_LT(static_cast<double>(product_bytes) / position_count, 0.5);
+  // The number of checkpoints follows the simulated time, and so the number of tasks.
+  EXPECT_LT(statistics.checkpoint_bytes_sent, product_bytes / 2);
 }
 
 }  // namespace
