@@ -22,7 +22,7 @@ The first plan was one complete search per piece. Two facts remove most of that.
 that the solution moves leaves a shorter solution, so only unmoved pieces need a search. And that search can
 stop at the known optimum. So the analysis follows the job's search, instead of preceding it.
 
-## Where it runs
+## Where it first ran
 
 `LocalSearch` drives the existing depth step on one thread and keeps three depths. Running the analysis on the
 distributed engine would remove the size limit, but needs a hash of every representation's goal positions, and
@@ -37,3 +37,60 @@ was not built. Single runs, with 3 threads on a busy machine:
 
 Stopping the driver during the analysis of `parking-slide-70m` gave the same ID after one recovery. A slice of
 the analysis is at least one depth, so near the limit it can occupy a compute thread for seconds.
+
+## At any size
+
+**Problem.** The analysis refused a design of 1.2 billion positions, whose removals took 0.1 s as separate searches. It also had
+three admission phases, its own handover and its own memory errors, with three known issues between them.
+
+| part | options | choice |
+| --- | --- | --- |
+| Hash | Decode the collected goal runs in a later round; or hash inside the steps | Inside the steps. The goals then need no memory, snapshot or replay, and the sums travel like the goal count. |
+| Removals | A `SearchPhase` with another puzzle; or one `JobDriver` per removal | One driver each. The puzzle is a constant of an attempt in about 30 places, while the history already separates puzzles by their digest. |
+| Progress of the removals | In the job record; in snapshots; or in the invitations | In the invitations. A short removal has no snapshot, and a record would cost a write per piece. |
+| Count | Multiplicities in the steps; or a walk back on the driver | The walk. Filters, omitted successors and matrices all discard multiplicity. |
+| The first goals | In the reports; or listed from the retained depth | Listed, in pages by key. Millions of keys would otherwise enter every snapshot. |
+
+The old rule "a piece that the solution moves is not removable" is false for group moves. Replaying the solution without the
+piece is right for every rule.
+
+Single runs on 3 cores of a busy machine, in CPU seconds. The ID and the removable pieces equal those of 0.4.1 on 2,000 generated
+lots and 46 other puzzles.
+
+| puzzle | positions | search | with the analysis | what it adds |
+| --- | ---: | ---: | ---: | --- |
+| 2,000 lots (3 runs; 0.4.1 took 5.0 to 5.1) | | | 4.9 to 5.4 | |
+| `parking-slide-2g` | 2 billion | 5.4 | 7.8 | Hashing, and the count |
+| `tray-2-2-piece` | 1.2 billion | 11.7 | 17.5 | Hashing |
+| `sliding-step-100m` | 100 million | 3.7 | 6.3 | Decoding the goals' keys |
+| `tray-3-2-piece` | 650 million | 8.7 | 23.3 | One removal of 465 million positions |
+| `sliding-skewed` | 151 million | 5.5 | 27.8 | Two removals |
+| `tray-1-2-piece`, unsolvable | 1 billion | 11.0 | over 54; stopped | A second search that hashes every position at 20 ns, and then the removals |
+
+So the aim, at most the search's own time, holds unless a removal needs a larger search than the puzzle. On three nodes of one thread,
+a killed member and a driver that was killed during a removal each cost one recovery, and the job's own search was not repeated.
+
+- **Gain.** A removal first expected to end at twice its count, like `solution_only`, and never converted to matrices. Choosing like an
+  enumeration cut `tray-3-2-piece` from 46 to 23 CPU seconds. A factor of 16 instead of 2 changed nothing.
+- **Gain.** Decoding a key without allocations or branches per cell cut `sliding-step-100m` from 7.8 to 6.3.
+- **Failed.** A search for a shortcut among the 100,000 positions nearest to the known solution decided neither slow design. It is in
+  the commit "Look for a shortcut near the solution before a large removal".
+- **Wrong guess.** We expected the beam search to decide large removals at once. Without its unmoved piece, `tray-3-2-piece` has an
+  optimum of 51 instead of 64, but the beam's best solution had 179 moves.
+- **Open.** The count takes about 20 µs per position on an optimal solution, on one thread, and mostly for lookups of neighbors. A lot with k
+  independent blockers has 3^k such positions. Matrices spend most of their hashing on decoding lines, which each depth repeats.
+
+## Hints within K moves
+
+Exact distances for a few thousand positions seemed to need the whole search from the goals. But their shortest paths stay where depth
+plus distance is at most the optimum plus 2K, so one partial search from the start and lookups in its depths suffice.
+
+| puzzle | K | rows | seconds on 3 cores |
+| --- | ---: | ---: | ---: |
+| A tray of 6 million positions | 3 | 5,362 | 0.3 |
+| `tray-3-2-piece` | 3 | 3,461 | 1.0 |
+| `parking-slide-2g` | 1 | 31,429 | 1.3 |
+| 2,000 lots | 2 | 2.3 million | 18 |
+
+Inserting sorted rows made a whole table of 5.3 million rows only a little faster (30 CPU seconds instead of 37), and hardly smaller. Writing
+the pages without a copy ended the known issue of the memory.

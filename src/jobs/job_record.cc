@@ -68,8 +68,10 @@ StoredRecord derive_metadata(const stored::JobRecord& fields, std::string_view b
           .version = {static_cast<RecordState>(fields.state()), fields.generation(),
                       compute_record_digest(bytes)},
           .submitted_at_us = fields.submitted_at_us(),
-          .puzzle_hash = compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
-                                             decode_options(fields), fields.is_reusable()),
+          .puzzle_hash =
+              compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
+                                  decode_options(fields), fields.is_reusable()) ^
+              (fields.outcome().analysis().has_optimal_solutions() ? kSolutionCountHashBit : 0),
           .bytes = {},
           .summary = summarize_job(fields)};
 }

@@ -35,6 +35,8 @@ JobId compute_job_id(const JobSubmission& submission);
 // `puzzle_digest` is the compute_record_digest of its canonical puzzle.
 std::uint64_t compute_puzzle_hash(std::uint64_t puzzle_digest, const JobOptions& options,
                                   bool is_reusable);
+// Is toggled in that hash if the analysis counts the solutions, which those before 0.5.0 do not.
+inline constexpr std::uint64_t kSolutionCountHashBit = 16;
 std::uint64_t compute_record_digest(std::string_view bytes);
 
 std::optional<std::string> decode_hexadecimal(std::string_view text);

@@ -406,7 +406,13 @@ TEST(ResultReuseTest, ReusesAnAnalysisWithoutASolutionCountOnlyForOtherFields) {
   EXPECT_EQ(get_value(cluster.get_job(0, source.id)).outcome.value().analysis,
             (PuzzleAnalysis{7, {}}));
   EXPECT_EQ(cluster.submit_job(0, "held").reused_job_id, source.id);
-  EXPECT_EQ(get_value(cluster.submit_jobs(0, {submission})).at(0).reused_job_id, "");
+  const Job searched = get_value(cluster.submit_jobs(0, {submission})).at(0);
+  EXPECT_EQ(searched.reused_job_id, "");
+  cluster.get_host(0).complete_search(
+      searched.id,
+      {compute_scripted_result("held"), {}, {}, PuzzleAnalysis{7, {}, OptimalSolutions{}}});
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(get_value(cluster.submit_jobs(0, {submission})).at(0).reused_job_id, searched.id);
 }
 
 TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {

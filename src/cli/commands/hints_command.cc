@@ -128,39 +128,48 @@ void insert_puzzles(sqlite3* database, const std::vector<PuzzleEntry>& entries) 
   }
 }
 
-// The rows of one puzzle. Inserting them in order fills the pages, and visits each only once.
-class HintRows {
+// Inserts the rows of one puzzle in sorted batches, each of which visits a page only once.
+class HintInserter {
  public:
+  // The arguments must outlive this object.
+  HintInserter(sqlite3* database, const std::string& name) : database_(database), name_(name) {}
+
   void add_hint(const Hint& hint) {
     rows_.push_back({text_.size(),
                      hint.moves_left ? static_cast<std::int32_t>(*hint.moves_left) : -1,
                      static_cast<std::uint32_t>(hint.next_move.value_or("").size())});
     board_size_ = hint.board.size();
     text_.append(hint.board).append(hint.next_move.value_or(""));
+    if (text_.size() >= kMaxBatchBytes) insert_batch();
   }
-  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
 
-  void insert_rows(sqlite3* database, const std::string& name) {
+  void insert_batch() {
     // Strings are bound as blobs, and no value is bound as NULL.
-    sqlite::Statement insertion(database,
+    sqlite::Statement insertion(database_,
                                 "INSERT INTO hints VALUES (CAST(? AS TEXT), CAST(? AS TEXT), "
                                 "NULLIF(?, -1), NULLIF(CAST(? AS TEXT), ''))");
     const std::string_view text = text_;
     const auto get_board = [&](const Row& row) { return text.substr(row.offset, board_size_); };
     std::ranges::sort(rows_, {}, get_board);
     for (const Row& row : rows_) {
-      insertion.run_query([](sqlite::Row) {}, name, get_board(row), row.moves_left,
+      insertion.run_query([](sqlite::Row) {}, name_, get_board(row), row.moves_left,
                           text.substr(row.offset + board_size_, row.move_size));
     }
+    rows_.clear();
+    text_.clear();
   }
 
  private:
+  static constexpr std::size_t kMaxBatchBytes = std::size_t{64} << 20;
+
   struct Row {
     std::size_t offset = 0;  // Of its board, which its move follows.
     std::int32_t moves_left = 0;
     std::uint32_t move_size = 0;
   };
 
+  sqlite3* database_;
+  const std::string& name_;
   std::string text_;
   std::size_t board_size_ = 0;  // All boards of a puzzle have the same size.
   std::vector<Row> rows_;
@@ -189,9 +198,10 @@ std::uint64_t insert_hints(sqlite3* database, const std::vector<PuzzleEntry>& en
   std::uint64_t row_count = 0;
   std::uint64_t free_bytes = kMaxHintFileBytes;
   for (const PuzzleEntry& entry : entries) {
-    HintRows rows;
+    HintInserter inserter(database, entry.name);
+    const std::uint64_t earlier_count = row_count;
     const auto add_hint = [&](const Hint& hint) {
-      rows.add_hint(hint);
+      inserter.add_hint(hint);
       if (++row_count % kRowsPerProgressUpdate == 0)
         show_progress(fmt::format("{} positions", format_count(row_count)));
     };
@@ -199,10 +209,10 @@ std::uint64_t insert_hints(sqlite3* database, const std::vector<PuzzleEntry>& en
     max_distance
         ? visit_selected_hints(entry, *max_distance, free_bytes / row_bytes, threads, add_hint)
         : visit_hints(entry.parsed->puzzle, add_hint);
-    if (rows.get_row_count() == 0)
+    if (row_count == earlier_count)
       print_warning(format_entry_source(entry) + ": no goal is reachable, so it has no hints");
-    rows.insert_rows(database, entry.name);
-    free_bytes -= rows.get_row_count() * row_bytes;
+    inserter.insert_batch();
+    free_bytes -= (row_count - earlier_count) * row_bytes;
   }
   clear_progress();
   return row_count;

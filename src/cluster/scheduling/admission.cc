@@ -41,8 +41,12 @@ std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
         const JobOptions options{.find_hardest_start = find_hardest_start,
                                  .analyze = analyze,
                                  .solution_only = solution_only};
-        if (!(solution_only && find_hardest_start) && has_requested_fields(options, requested))
-          hashes.push_back(compute_puzzle_hash(puzzle_digest, options, /*is_reusable=*/true));
+        if ((solution_only && find_hardest_start) || !has_requested_fields(options, requested))
+          continue;
+        const std::uint64_t hash =
+            compute_puzzle_hash(puzzle_digest, options, /*is_reusable=*/true);
+        if (analyze) hashes.push_back(hash ^ kSolutionCountHashBit);
+        if (!requested.analyze) hashes.push_back(hash);
       }
     }
   }

@@ -26,10 +26,6 @@ constexpr std::uint64_t kTypicalSuccessorCount = 1 << 20;
 constexpr std::uint64_t kQueryCost = 1 << 15;
 constexpr std::uint64_t kLocalPositionCost = 4;
 
-void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys) {
-  keys.insert(keys.end(), added_keys.begin(), added_keys.end());
-}
-
 }  // namespace
 
 PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> space,

@@ -21,10 +21,6 @@ constexpr std::uint64_t kMaxQueryBytes = 2 << 20;
 // The unsorted neighbors, the memory for sorting them, the query and its replies.
 constexpr std::uint64_t kScratchQueryCount = 8;
 
-void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys) {
-  keys.insert(keys.end(), added_keys.begin(), added_keys.end());
-}
-
 }  // namespace
 
 SolutionCounter::SolutionCounter(std::shared_ptr<const PositionSpace> space,

@@ -14,6 +14,11 @@ std::vector<KeyWord> intersect_keys(std::span<const KeyWord> left, std::span<con
                                     std::size_t key_word_count);
 std::vector<KeyWord> subtract_keys(std::span<const KeyWord> left, std::span<const KeyWord> right,
                                    std::size_t key_word_count);
+// The keys need not be ascending.
+inline void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys) {
+  keys.insert(keys.end(), added_keys.begin(), added_keys.end());
+}
+
 // Returns the index of `key`, counted in keys.
 std::optional<std::size_t> find_key_index(std::span<const KeyWord> keys,
                                           std::span<const KeyWord> key);
