@@ -5,7 +5,8 @@
  * A step completes a band from the inner moves of its previous depth and from its candidates, and
  * sends the crossing moves of the result. It omits one whose target has an inner neighbor that the
  * same kind of move reaches from a parent. Before any step, any bands replace their input with their
- * seed of the next step, while the others keep theirs.
+ * seed of the next step, while the others keep theirs. That is also the cut of a running step
+ * (src/engine/round/step_cut.h), whose runs can still hold candidates of its finished bands.
  *
  * Property: every step leaves exactly the two depths of a breadth-first search.
  */
@@ -43,7 +44,10 @@ inline search_breadth_first() {
 inline load_seeds(bands) {
   older = older & ~bands;
   previous = previous & ~bands;
-  candidates = candidates & ~bands | DEPTH(depth) & bands;
+#ifndef OMIT_FILTER_OF_PARTIAL_RUNS
+  candidates = candidates & ~bands;
+#endif
+  candidates = candidates | DEPTH(depth) & bands;
 #if defined(OMIT_SEPARATE_ROLE)
   previous = previous | DEPTH(depth - 1) & bands
 #elif !defined(OMIT_OLDER_DEPTH)

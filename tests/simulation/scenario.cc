@@ -144,6 +144,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   options.work_duration.outlier_max = draw_log_uniform(random, 10ms, 200ms);
   scenario.tuning = draw_tuning(random);
   scenario.tuning.has_small_bands = seed % 7 < 4;
+  scenario.tuning.min_cut_key_count = seed % 5 < 4 ? 1 + (seed % 3) : UINT32_MAX;
   // A second generator leaves the other draws of a seed unchanged.
   if (Random bounded_random(~seed); bounded_random.draw_boolean(0.15)) {
     scenario.has_bounded_searches = true;

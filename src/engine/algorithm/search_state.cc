@@ -60,6 +60,13 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   return role == (starts_at_goals ? kCandidateRole : kGoalRole) && !conversion_age && !has_labels;
 }
 
+// Returns the digest of depth d - 1, which seeds have in kPrivateRole.
+KeyDigest get_previous_digest(const SumList& digests, bool has_seeds) {
+  KeyDigest digest = get_digest(digests, kPreviousRole);
+  if (has_seeds) digest += get_digest(digests, kPrivateRole);
+  return digest;
+}
+
 // Returns false if the step has found nothing left to do.
 bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                     const AttemptContext& context) {
@@ -233,7 +240,7 @@ SumList verify_step_input(const wire::SearchState& state, const SumList& expecte
 }
 
 void verify_restored_input(const wire::SearchState& state, const wire::RoundSummary& summary,
-                           bool is_original) {
+                           bool is_original, bool has_seeds) {
   const bool has_labels = RepresentationChoice::decode_id(state.representation_id()).kind ==
                           RepresentationKind::kLabels;
   for (const RunRole role : kRunRoles) {
@@ -241,6 +248,12 @@ void verify_restored_input(const wire::SearchState& state, const wire::RoundSumm
     compare_digests(state, role, restored, get_digest(summary.expected_digests(), role));
     if (!is_original && !is_role_reproducible(state, role, has_labels)) continue;
     KeyDigest expected = get_digest(state.expected_digests(), role);
+    if (role == kPreviousRole) {
+      restored = get_previous_digest(summary.read_digests(), has_seeds);
+      expected = get_previous_digest(state.expected_digests(), state.has_seeds());
+    } else if (role != kGoalRole && (has_seeds || state.has_seeds())) {
+      continue;
+    }
     // A payload of labels has the state IDs of the process that wrote it.
     if (!is_original && has_labels) {
       restored.checksum &= kRecordSizeChecksumMask;
@@ -264,6 +277,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     if (state.suspension() == wire::SUSPENSION_COMPLETE) return;
   }
   state.set_step(state.step() + 1);
+  state.clear_has_seeds();
   state.set_width(next_width);
   if (summary.share_size() > 0) state.set_share_size(summary.share_size());
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
@@ -342,7 +356,7 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {
-  return get_digest(state.expected_digests(), kPreviousRole).count;
+  return get_previous_digest(state.expected_digests(), state.has_seeds()).count;
 }
 
 }  // namespace neroli

@@ -29,8 +29,10 @@ SumList verify_step_input(const wire::SearchState& state, const SumList& expecte
 // `summary` is that of a replay's last round. Throws CorruptDataError unless the members hold what
 // the replay has loaded and written, and that matches state.expected_digests in each role that all
 // executions have in common. With `is_original`, no run was recomputed, and every role must match.
+// With `has_seeds` or state.has_seeds, the inputs have only the previous depth and the goals in
+// common.
 void verify_restored_input(const wire::SearchState& state, const wire::RoundSummary& summary,
-                           bool is_original);
+                           bool is_original, bool has_seeds);
 
 // Applies the merged reports of all members of a round. `next_width` is the number of members that
 // hold runs at the start of the next round. Performs no I/O.

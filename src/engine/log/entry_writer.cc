@@ -76,6 +76,7 @@ void EntryWriter::release_written_runs() {
   for (const EntryContent& part : unwritten_parts_) {
     for (const RunRole role : kRunRoles)
       std::ranges::copy(part.runs[role], std::back_inserter(replacement->content.runs[role]));
+    std::ranges::copy(part.partial_runs, std::back_inserter(replacement->content.partial_runs));
   }
   if (handle_progress_(source_.lock(), replacement)) source_ = replacement;
 }

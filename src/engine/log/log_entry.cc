@@ -4,10 +4,28 @@
 #include <ranges>
 #include <utility>
 
+#include "base/probe.h"
 #include "engine/protocol/routed_run.h"
 #include "engine/protocol/search_history.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
+namespace {
+
+// Returns the map that gives `intervals` to owner 1, and all other prefixes to owner 0.
+PartitionMap build_membership_map(const IntervalSet& intervals) {
+  PartitionMap map;
+  for (const KeyWord boundary : encode_intervals(intervals)) {
+    if (boundary > 0) {
+      map.first_prefixes.push_back(boundary);
+      map.owners.push_back(map.owners.back());
+    }
+    map.owners.back() ^= 1;
+  }
+  return map;
+}
+
+}  // namespace
 
 EntryKey get_entry_key(const wire::EntryHeader& header) {
   return {header.step(), header.kind(), header.attempt_id(), header.slot()};
@@ -42,6 +60,14 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
       if (is_selected(run->get_bounds())) visitor(role, *run->load_run());
     }
   }
+  for (const auto& [role, run, intervals] : content.partial_runs) {
+    if (!is_selected(run->get_bounds())) continue;
+    record_probe("engine.read_partial_run");
+    for (const OwnedRun& part :
+         split_record_run(*run->load_run(), build_membership_map(*intervals))) {
+      if (part.owner == 1) visitor(role, part.run);
+    }
+  }
   const RoutedRunHandler visit_run = [&](const RoutedRunTrailer& trailer, std::string_view bytes) {
     const Run run = parse_run(bytes);
     if (is_selected({run.chunks.front().first_prefix, run.chunks.back().last_prefix})) {
@@ -74,7 +100,7 @@ EncodedBlocks encode_blocks(const EntryContent& content, bool compresses) {
     append_block(bounds, routed_runs);
     routed_runs.clear();
   };
-  visit_content({content.runs}, nullptr, [&](RunRole role, const Run& run) {
+  visit_content({content.runs, content.partial_runs}, nullptr, [&](RunRole role, const Run& run) {
     if (routed_runs.empty()) bounds = {kMaxPrefix, 0};
     bounds = {std::min(bounds.first, run.chunks.front().first_prefix),
               std::max(bounds.last, run.chunks.back().last_prefix)};
@@ -92,6 +118,7 @@ std::uint64_t count_content_bytes(const EntryContent& content) {
   for (const RunList& runs : content.runs) {
     for (const auto& run : runs) byte_count += run->get_byte_count();
   }
+  for (const PartialRun& part : content.partial_runs) byte_count += part.run->get_byte_count();
   for (const LogBlock& block : content.blocks) byte_count += block.size;
   return byte_count;
 }
@@ -119,6 +146,8 @@ std::vector<EntryContent> divide_content(const EntryContent& content, std::uint6
         extend_part(run->get_byte_count()).runs[role].push_back(run);
     }
   }
+  for (const PartialRun& part : content.partial_runs)
+    extend_part(part.run->get_byte_count()).partial_runs.push_back(part);
   for (const LogBlock& block : content.blocks) extend_part(block.size).blocks.push_back(block);
   return parts;
 }

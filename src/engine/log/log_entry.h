@@ -14,11 +14,21 @@
 
 namespace neroli {
 
+// The records of a run that are inside `intervals`.
+struct PartialRun {
+  RunRole role = kOlderRole;
+  std::shared_ptr<StoredRun> run;
+  std::shared_ptr<const IntervalSet> intervals;
+};
+
 // Runs in the run store, blocks of a segment file, or both while the entry is being written.
 struct EntryContent {
-  [[nodiscard]] bool is_written() const { return file && runs == RunTable(); }
+  [[nodiscard]] bool is_written() const {
+    return file && runs == RunTable() && partial_runs.empty();
+  }
 
   RunTable runs = {};
+  std::vector<PartialRun> partial_runs = {};
   std::shared_ptr<SegmentFile> file = nullptr;
   std::vector<LogBlock> blocks = {};
 };

@@ -81,6 +81,14 @@ void SearchLog::keep_snapshot(LogEntry snapshot) {
   release_entries(std::move(replaced));
 }
 
+void SearchLog::replace_kept_snapshot(LogEntry snapshot) {
+  const auto kept =
+      std::ranges::find(kept_snapshots_, get_entry_key(snapshot.header),
+                        [](const EntryPointer& entry) { return get_entry_key(entry->header); });
+  if (kept == kept_snapshots_.end()) return;
+  release_entries({std::exchange(*kept, std::make_shared<const LogEntry>(std::move(snapshot)))});
+}
+
 void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
 
 void SearchLog::evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step) {

@@ -30,6 +30,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Keeps `snapshot` in memory. It replaces those of earlier steps, and if it has a state, all.
   void keep_snapshot(LogEntry snapshot);
 
+  // Has no effect unless the log keeps a snapshot with the same key.
+  void replace_kept_snapshot(LogEntry snapshot);
+
   // Removes the kept snapshot if that frees much memory, and `attempt_id` has saved a snapshot of
   // `min_step` or later, from which a recovery can start instead.
   void evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step);

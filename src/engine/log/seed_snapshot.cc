@@ -19,6 +19,8 @@ bool allows_seed(const wire::SearchState& state) {
   const bool follows_equal_step = find_step_span(state, state.step()).first_step() < state.step();
   // The repeated step would collect its goal positions twice.
   if (!is_matrix_step(state) || !follows_equal_step || state.phase().collects_goals()) return false;
+  // The seeds in an input lack its older depth.
+  if (state.has_seeds()) return false;
   // A handover repeats nothing, and between frequent failures no further step may fit.
   return state.suspension() == wire::SUSPENSION_NONE &&
          state.step() >= state.frequent_checkpoint_end();

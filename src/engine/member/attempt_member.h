@@ -162,8 +162,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Returns true if the node's AdmissionQueue lets this member start a task now.
   bool acquire_tables();
   void release_claim();
-  void free_input_if_memory_is_short();
+  void free_input();
   void start_tasks();
+  void record_step_task(const StepTask& task, const TaskResult& result);
   std::optional<RoundTask> take_lookahead_task();
   void start_lookahead_tasks();
   // Runs `completion` with the failure of `work`, also after the attempt has ended.

@@ -35,7 +35,7 @@ void AttemptMember::hand_over_trace_entries() {
 void AttemptMember::advance_round() {
   if (must_release_tables_) unpin_representations();
   read_frames();
-  free_input_if_memory_is_short();
+  free_input();
   start_tasks();
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
     send_report();
@@ -89,9 +89,13 @@ void AttemptMember::release_claim() {
   claim_.release_claim();
 }
 
-// The kept snapshot holds the runs that finished tasks have read. Without it, a failure of any
-// member repeats this member's work since its last saved snapshot.
-void AttemptMember::free_input_if_memory_is_short() {
+// The kept snapshot holds the runs that finished tasks have read. Without it or a cut, a failure of
+// any member repeats this member's work since its last saved snapshot.
+void AttemptMember::free_input() {
+  if (std::optional<StepCut>& cut = round_->plan.cut) {
+    if (auto snapshot = cut->take_snapshot()) log_.replace_kept_snapshot(std::move(*snapshot));
+    return;
+  }
   if (!table_ || !node_.run_store->is_nearly_full() ||
       std::exchange(round_->has_lacked_memory, true))
     return;
@@ -117,15 +121,23 @@ void AttemptMember::start_tasks() {
     submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
                 [this](TaskRun& run) {
                   ++round_->finished_task_count;
-                  if (const auto* step = std::get_if<StepTask>(&run.task);
-                      step != nullptr && round_->plan.input->caches_output)
-                    job_->step_cache.add_task(invite_.attempt_id(), *step, run.result);
+                  if (const auto* step = std::get_if<StepTask>(&run.task))
+                    record_step_task(*step, run.result);
                   get_table()->add_result(run.result);
                   for (MigrationTask& task : run.result.deferred_tasks)
                     round_->plan.tasks.emplace_back(std::move(task));
                   send_routed_runs(run.result);
                 });
   }
+}
+
+void AttemptMember::record_step_task(const StepTask& task, const TaskResult& result) {
+  RoundPlan& plan = round_->plan;
+  if (plan.input->caches_output) job_->step_cache.add_task(invite_.attempt_id(), task, result);
+  if (!plan.cut) return;
+  StepResults results;
+  results.add_task(task, result);
+  plan.cut->add_results(results);
 }
 
 std::optional<RoundTask> AttemptMember::take_lookahead_task() {

@@ -106,6 +106,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   if (later.has_optimal_solutions())
     *summary.mutable_optimal_solutions() = later.optimal_solutions();
   if (later.has_bound_plan()) *summary.mutable_bound_plan() = later.bound_plan();
+  if (later.has_seeds()) summary.set_has_seeds(true);
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (!summary.has_representation_error() && later.has_representation_error()) {
     *summary.mutable_representation_error() = later.representation_error();

@@ -55,6 +55,8 @@ struct SearchTuning {
   // The members write their input to their own disks at this interval, unless that takes too long.
   Duration snapshot_interval = std::chrono::seconds(8);
   Duration solo_snapshot_interval = std::chrono::seconds(20);
+  // A member frees the input of a step of matrices in portions of at least this many keys.
+  std::uint64_t min_cut_key_count = 250'000;
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
   // At most this many depths lie between two that are retained for the solution trace, or twice as

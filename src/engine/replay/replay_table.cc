@@ -181,12 +181,13 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
   const IntervalSet intervals = list_source_intervals(source);
   const bool stays = stays_with_holder(index, source);
   if (source.is_seed()) record_probe("engine.replay_seed");
-  if (!entry->content.file && intervals == decode_intervals(entry->header.covered())) {
-    move_runs(entry->content.runs, (stays ? input_runs_ : loaded_runs_)[index]);
-    return;
-  }
-  record_probe("engine.read_snapshot");
+  if (index == get_open_index() && entry->header.has_seeds()) report_.set_has_seeds(true);
   EntryContent content = entry->content;
+  if (!content.file && intervals == decode_intervals(entry->header.covered())) {
+    move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
+  } else {
+    record_probe("engine.read_snapshot");
+  }
   std::erase_if(content.blocks, [&](const LogBlock& block) {
     return !have_overlap({&block.bounds, 1}, intervals);
   });
@@ -269,12 +270,15 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
     input_digests_ = summary.loaded_digests();
+    has_seeds_ = summary.has_seeds();
     pieces_ = distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
     open_pieces_ = choose_open_pieces();
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
-      verify_restored_input(state_, summary, has_original_input());
+      if (has_seeds_) record_probe("engine.resume_from_seeds");
+      verify_restored_input(state_, summary, has_original_input(), has_seeds_);
+      state_.set_has_seeds(has_seeds_);
       *state_.mutable_expected_digests() = summary.read_digests();
     }
     state_.set_attempt_id(context_->invite.attempt_id());

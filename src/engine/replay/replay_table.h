@@ -88,6 +88,7 @@ class ReplayTable final : public RoundTable {
   std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
   // By step and role: of all members' input. Only the driver, which skips no round, has them all.
   SumList input_digests_;
+  bool has_seeds_ = false;  // In the open step's input.
   std::size_t step_index_ = 0;
   std::shared_ptr<MemberTable> step_table_;
 };

@@ -160,6 +160,8 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->representation_id = state_.representation_id();
   input->output_map = partition_plan_.output_map;
   input->caches_output = cached_results_.has_value();
+  input->keeps_sent_runs.fill(input->caches_output);
+  input->keeps_sent_runs[kPreviousRole] |= cuts_step();
   // Gap-coded keys do not compress.
   input->compresses_routed_runs = state_.table_load() > 0;
   const SearchPhase& phase = get_search_phase(state_);
@@ -201,7 +203,8 @@ RoundPlan MemberTable::plan_round() {
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
     plan.has_watermarks = has_watermarks();
-    if (may_build_bound()) load_ = 0;  // The round's time says nothing about the speed.
+    // The round's time says nothing about the speed.
+    if (may_build_bound() || state_.has_seeds()) load_ = 0;
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
     add_goal_digests(runs, report_);
     plan_migration(plan, runs[kGoalRole], kCandidateRole,
@@ -272,6 +275,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   load_ = compute_load(weight_runs(runs));
   const StepResults results = take_finished_results();
   route_results(plan, results);
+  if (cuts_step()) plan_cut(plan, runs, results);
   const IntervalSet open_intervals = subtract_intervals(intervals, results.intervals);
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
@@ -314,6 +318,26 @@ StepResults MemberTable::take_finished_results() {
   record_probe("engine.reuse_cached_tasks");
   load_ = 0;  // The round's time says nothing about the speed.
   return results;
+}
+
+bool MemberTable::cuts_step() const {
+  return state_.action() == wire::ROUND_ACTION_STEP && has_matrices(state_) &&
+         state_.members_size() > 1 && !state_.is_replay() &&
+         !is_step_cached(state_, state_.step()) &&
+         get_frontier_size(state_) / partition_plan_.input_width >=
+             context_->node.tuning.min_cut_key_count;
+}
+
+void MemberTable::plan_cut(RoundPlan& plan, const RunTable& runs,
+                           const StepResults& results) const {
+  // Each snapshot copies the list of all runs.
+  constexpr std::uint64_t kMaxSnapshotCount = 16;
+  std::uint64_t key_count = 0;
+  for (const RunRole role : kStepInputRoles) key_count += compute_load({{runs[role]}});
+  plan.cut.emplace(
+      LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT), {runs}},
+      std::max(key_count / kMaxSnapshotCount, context_->node.tuning.min_cut_key_count));
+  plan.cut->add_results(results);
 }
 
 void MemberTable::route_results(RoundPlan& plan, const StepResults& results) {
@@ -370,9 +394,11 @@ SumList MemberTable::discard_lookahead() {
   return counters;
 }
 
+// A search on one member can be suspended before its next round, which would repeat the lookahead.
 bool MemberTable::can_look_ahead() const {
-  return state_.action() == wire::ROUND_ACTION_STEP && !is_choice_due() &&
-         !is_step_cached(state_, state_.step() + 1) && state_.suspension() == wire::SUSPENSION_NONE;
+  return state_.action() == wire::ROUND_ACTION_STEP && partition_plan_.output_width > 1 &&
+         !is_choice_due() && !is_step_cached(state_, state_.step() + 1) &&
+         state_.suspension() == wire::SUSPENSION_NONE;
 }
 
 bool MemberTable::has_watermarks() const {
@@ -488,6 +514,7 @@ wire::EntryHeader MemberTable::create_entry_header(wire::EntryKind kind) const {
 std::optional<LogEntry> MemberTable::create_snapshot() const {
   if (has_search_failed(state_)) return std::nullopt;
   LogEntry snapshot{create_entry_header(wire::ENTRY_KIND_SNAPSHOT)};
+  snapshot.header.set_has_seeds(state_.has_seeds() || (state_.is_replay() && has_matrices(state_)));
   if (!is_search_ended(state_)) snapshot.content.runs = runs_;
   return snapshot;
 }

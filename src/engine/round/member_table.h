@@ -85,7 +85,10 @@ class MemberTable final : public RoundTable {
                  const std::vector<PrefixInterval>& intervals);
   // Returns the results that the step has from an earlier attempt, or from a sealed lookahead.
   StepResults take_finished_results();
+  // Returns true if the step frees the input of its finished tasks, although others can fail.
+  [[nodiscard]] bool cuts_step() const;
   void route_results(RoundPlan& plan, const StepResults& results);
+  void plan_cut(RoundPlan& plan, const RunTable& runs, const StepResults& results) const;
   [[nodiscard]] bool can_look_ahead() const;
   [[nodiscard]] bool has_watermarks() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_lookahead_input() const;

@@ -7,6 +7,7 @@
 #include "engine/log/log_entry.h"
 #include "engine/resources/speed_estimate.h"
 #include "engine/round/round_task.h"
+#include "engine/round/step_cut.h"
 
 namespace neroli {
 
@@ -14,6 +15,7 @@ struct RoundPlan {
   std::shared_ptr<const RoundInput> input;
   std::vector<RoundTask> tasks;
   bool has_watermarks = false;  // The members can use them for their lookahead.
+  std::optional<StepCut> cut;   // Replaces the kept snapshot as the tasks finish.
   // For the log, once the round has ended.
   std::optional<wire::EntryHeader> output_header;
   std::optional<LogEntry> trace_entry;

@@ -161,7 +161,7 @@ void run_task(const RoundInput& input, StepTask& task, TaskResult& result) {
   task.shared_candidates = nullptr;
   for (const RunRole role : kRunRoles) {
     for (const OwnedRun& owned : output.runs[role]) {
-      if (input.caches_output && !is_local(owned, input))
+      if (input.keeps_sent_runs[role] && !is_local(owned, input))
         result.sent_runs[role].push_back(store_run(owned.run, input, result));
     }
   }

@@ -36,8 +36,9 @@ struct RoundInput {
   StepOptions step_options;
   bool samples_neighbors = false;
   bool compresses_routed_runs = false;
-  bool caches_output = false;  // See TaskResult::sent_runs.
-  bool is_lookahead = false;   // All output stays local, because its owners are not yet known.
+  RoleArray<bool> keeps_sent_runs{};  // See TaskResult::sent_runs.
+  bool caches_output = false;         // For a StepCache.
+  bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
 
   // Can take long. Throws RepresentationError.
   [[nodiscard]] const Representation& get_representation() const {
@@ -60,7 +61,7 @@ struct TaskResult {
   RunTable local_runs;    // Input of the next round.
   RunList admitted_runs;  // Those of local_runs that a step has written in kPreviousRole.
   std::map<Slot, std::string> routed_runs;  // By destination.
-  RunTable sent_runs;  // With caches_output: those in the routed runs of a StepTask.
+  RunTable sent_runs;  // With keeps_sent_runs: those in the routed runs of a StepTask.
   // The output that did not fit in `routed runs`. The caller must run these tasks in the same
   // round.
   std::vector<MigrationTask> deferred_tasks;
