@@ -106,8 +106,11 @@ class ProductWriter {
                      count_instructions(crossing, choose_picked_side(crossing));
     }
     const PanelRange range = tables_.layout.get_range(side);
-    return saved_count * shape_.lane_count > kPartInstructionCount * kPanelWordCount *
-                                                 parity_count_ * parity_count_ *
+    // Without inner moves of the other side, products of both sides also need a second one.
+    const std::uint64_t transposition_count =
+        tables_.has_neighbors(get_other_side(side), 0) ? 1 : 3;
+    return saved_count * shape_.lane_count > transposition_count * kPartInstructionCount *
+                                                 kPanelWordCount * parity_count_ * parity_count_ *
                                                  (range.end - range.first);
   }
 

@@ -76,7 +76,10 @@ HWY_INLINE hn::Vec<Tag> expand_bytes(Tag tag, const std::uint8_t*& input, ByteBi
       _mm256_set1_epi32(bits), _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes));
   const __m256i flags = _mm256_min_epu8(
       _mm256_and_si256(spread_bits, _mm256_set1_epi64x(0x8040201008040201)), _mm256_set1_epi8(1));
-  __m256i sums = _mm256_mullo_epi32(flags, _mm256_set1_epi8(1));
+  __m256i ones = _mm256_set1_epi8(1);
+  // Otherwise GCC replaces the multiplication with four instructions.
+  asm("" : "+x"(ones));
+  __m256i sums = _mm256_mullo_epi32(flags, ones);
   sums = _mm256_add_epi8(
       sums, _mm256_shuffle_epi8(sums, repeat_blocks(0x0303030380808080, 0x0B0B0B0B80808080)));
   sums = _mm256_add_epi8(sums, _mm256_shuffle_epi8(sums, repeat_blocks(0x80 * kOnes, 7 * kOnes)));
@@ -138,6 +141,16 @@ HWY_INLINE void read_nonzero_bytes(const std::uint8_t* input, ByteBits bits, con
   visit_parts([&](std::uint32_t offset) HWY_ATTR {
     consume(offset, expand_bytes(PartTag(), input, bits >> (4 * offset)));
   });
+#endif
+}
+
+// Returns lanes whose sum is the number of set bits of `part`.
+HWY_INLINE Part count_bits(Part part) {
+#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_SCALAR
+  return hn::PopulationCount(part);
+#else
+  const hn::Repartition<std::uint8_t, PartTag> byte_tag;
+  return hn::BitCast(PartTag(), hn::SumsOf8(hn::PopulationCount(hn::BitCast(byte_tag, part))));
 #endif
 }
 

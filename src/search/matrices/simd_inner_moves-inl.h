@@ -130,7 +130,6 @@ class LineMover {
          move += kStepSize) {
       visit_indices<4 * kStepSize>(
           [&](std::size_t rank) HWY_ATTR { apply_move(move + (rank % 4 * quarter) + (rank / 4)); });
-      matrix.scratch.prefetches.prefetch_lines(6);
     }
     for (const std::uint32_t& move : moves.subspan(4 * quarter)) apply_move(&move);
   }
