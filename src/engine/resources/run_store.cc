@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/resources/read_error.h"
+#include "search/runs/payload_pool.h"
 #include "search/runs/run_writer.h"
 
 namespace neroli {
@@ -57,7 +58,7 @@ struct RunLedger {
   // Precondition: `mutex` is held.
   void replace_bytes(std::uint64_t old_byte_count, std::uint64_t new_byte_count) {
     used_bytes += new_byte_count - old_byte_count;
-    // The addition is for the gaps that the allocator leaves between runs.
+    // The addition is for the pool, and for the gaps that the allocator leaves between runs.
     reservation.set_byte_count(used_bytes + (used_bytes / 8));
   }
 
@@ -67,7 +68,21 @@ struct RunLedger {
   std::atomic<std::uint64_t> index_bytes = 0;          // The part that spilled runs use.
   std::list<std::weak_ptr<StoredRun>> resident_runs;   // The newest is first.
   std::atomic<std::uint64_t> verified_read_count = 0;  // Incremented without `mutex`.
+  PayloadPool payload_pool;
 };
+
+namespace {
+
+// Returns `run` with a deleter that gives its payload to the pool.
+std::shared_ptr<const Run> share_run(Run run, std::shared_ptr<RunLedger> ledger) {
+  return {new Run(std::move(run)), [ledger = std::move(ledger)](Run* pointer) {
+            const std::unique_ptr<Run> released_run(pointer);
+            ledger->payload_pool.return_buffer(std::move(released_run->payload),
+                                               ledger->used_bytes / 16);
+          }};
+}
+
+}  // namespace
 
 // The bytes of a run in a spill file: its payload, then its chunks if the index is spilled too.
 struct StoredRun::SpillLocation {
@@ -121,7 +136,7 @@ StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger,
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
       ledger_(std::move(ledger)),
       attempt_bytes_(std::move(attempt_bytes)),
-      run_(std::make_shared<const Run>(std::move(run))) {
+      run_(share_run(std::move(run), ledger_)) {
   if (attempt_bytes_) *attempt_bytes_ += byte_count_;
 }
 
@@ -207,6 +222,8 @@ std::shared_ptr<StoredRun> RunStore::add_run(Run run,
   stored->resident_entry_ = ledger_->resident_runs.emplace(ledger_->resident_runs.begin(), stored);
   return stored;
 }
+
+PayloadPool& RunStore::get_payload_pool() const { return ledger_->payload_pool; }
 
 bool RunStore::is_over_limit() const {
   return ledger_->used_bytes > limits_.spill_bytes ||

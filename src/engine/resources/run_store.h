@@ -17,6 +17,7 @@
 
 namespace neroli {
 
+class PayloadPool;
 class RunStore;
 struct RunLedger;
 
@@ -85,6 +86,8 @@ class RunStore {
   // The run counts in `attempt_bytes` until its destruction. Throws StorageError.
   std::shared_ptr<StoredRun> add_run(Run run,
                                      std::shared_ptr<AttemptByteCounter> attempt_bytes = nullptr);
+  // Returns the pool that receives the payloads of the released runs.
+  [[nodiscard]] PayloadPool& get_payload_pool() const;
   [[nodiscard]] bool is_over_limit() const;
   // Returns true if no run is spilled, and the runs could grow to twice their size.
   [[nodiscard]] bool is_mostly_free() const;

@@ -92,7 +92,9 @@ class MatrixStepper final : public DepthStepper {
       output.first_counted_depth = input.depth;
       output.position_counts = {0};
     }
-    RecordWriter create_writer(RunRole role) { return {*input.partition_map, output.runs[role]}; }
+    RecordWriter create_writer(RunRole role) {
+      return {*input.partition_map, output.runs[role], input.payload_pool};
+    }
 
     const StepInput& input;
     StepOutput output;

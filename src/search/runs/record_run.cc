@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/crc32c.h"
@@ -91,16 +90,21 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
     throw RepresentationError(fmt::format("a record of {} bytes exceeds the limit of {}",
                                           record_size, kMaxSearchRecordBytes));
   const std::uint32_t owner = partition_map_.find_owner(prefix);
-  Run& run = open_runs_[owner];
-  const std::size_t size = run.payload.size() + record_size;
-  if (size > kRunPayloadSizeLimit) {
-    close_run(owner, run);
-    run.payload.reserve(std::max(record_size, kRunPayloadSizeLimit));
-  } else if (size > kRunPayloadSizeLimit / 16) {
-    run.payload.reserve(kRunPayloadSizeLimit);
-  }
-  if (run.chunks.empty()) {
-    run.payload.reserve(kRunPayloadSizeLimit / 16);
+  Run& open_run = open_runs_[owner];
+  // A large record is copied only once, into a run of its own.
+  const bool is_large = record_size > kRunPayloadSizeLimit / 2;
+  if (is_large || open_run.payload.size() + record_size > kRunPayloadSizeLimit)
+    close_run(owner, open_run);
+  Run& run = is_large ? output_.emplace_back(OwnedRun{owner, {}}).run : open_run;
+  if (is_large) {
+    run.payload = allocate_payload(record_size);
+  } else {
+    constexpr std::size_t kInitialSize = kRunPayloadSizeLimit / 16;
+    if (const std::size_t size = run.payload.size() + record_size; size > run.payload.capacity()) {
+      std::string larger =
+          allocate_payload(size > kInitialSize ? kRunPayloadSizeLimit : kInitialSize);
+      run.payload.swap(larger.append(run.payload));
+    }
     run.chunks.reserve(kInitialChunkCount);
   }
   run.append_chunk({prefix, prefix}, {}, {});
@@ -114,22 +118,33 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
 }
 
 void RecordWriter::finish_runs() {
-  for (auto& [owner, run] : open_runs_) close_run(owner, run);
+  for (auto& [owner, run] : open_runs_) {
+    close_run(owner, run);
+    if (pool_ != nullptr) pool_->return_buffer(std::move(run.payload));
+  }
   open_runs_.clear();
 }
 
 void RecordWriter::close_run(std::uint32_t owner, Run& run) {
   if (run.chunks.empty()) return;
-  // Few distinct sizes keep the allocator's free lists short.
-  const std::size_t granularity = std::max<std::size_t>(std::bit_floor(run.payload.size()) / 4, 1);
-  const std::size_t capacity = (run.payload.size() + granularity - 1) & -granularity;
-  if (capacity + granularity < run.payload.capacity()) {
-    std::string payload;
-    payload.reserve(capacity);
-    run.payload.swap(payload.append(run.payload));
+  Run closed_run{std::exchange(run.digest, {}), run.chunks, {}};
+  const std::size_t size = run.payload.size();
+  if (PayloadPool::is_fitting(run.payload, size)) {
+    closed_run.payload.swap(run.payload);
+  } else {
+    closed_run.payload = allocate_payload(size);
+    append_prefetching(closed_run.payload, run.payload);
   }
-  run.chunks.shrink_to_fit();
-  output_.push_back({owner, std::exchange(run, {})});
+  output_.push_back({owner, std::move(closed_run)});
+  run.chunks.clear();
+  run.payload.clear();
+}
+
+std::string RecordWriter::allocate_payload(std::size_t size) const {
+  if (pool_ != nullptr) return pool_->take_buffer(size);
+  std::string payload;
+  payload.reserve(PayloadPool::round_capacity(size));
+  return payload;
 }
 
 }  // namespace neroli

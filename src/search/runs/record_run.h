@@ -4,8 +4,11 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
+
+#include "search/runs/payload_pool.h"
 #include "search/runs/run.h"
 
 namespace neroli {
@@ -46,9 +49,10 @@ std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& parti
 // capacity.
 class RecordWriter {
  public:
-  // `partition_map` and `output` must outlive the writer.
-  RecordWriter(const PartitionMap& partition_map, std::vector<OwnedRun>& output)
-      : partition_map_(partition_map), output_(output) {}
+  // The arguments must outlive the writer. The payloads come from `pool`, unless it is null.
+  RecordWriter(const PartitionMap& partition_map, std::vector<OwnedRun>& output,
+               PayloadPool* pool = nullptr)
+      : partition_map_(partition_map), output_(output), pool_(pool) {}
 
   // The record has `payload` followed by `payload_tail`. Throws RepresentationError beyond
   // kMaxSearchRecordBytes.
@@ -59,9 +63,11 @@ class RecordWriter {
 
  private:
   void close_run(std::uint32_t owner, Run& run);
+  [[nodiscard]] std::string allocate_payload(std::size_t size) const;
 
   const PartitionMap& partition_map_;
   std::vector<OwnedRun>& output_;
+  PayloadPool* pool_;
   std::map<std::uint32_t, Run> open_runs_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "puzzle/component_hash.h"
 #include "search/bounds/lower_bound.h"
+#include "search/runs/payload_pool.h"
 #include "search/runs/run.h"
 #include "search/runs/run_role.h"
 
@@ -24,6 +25,7 @@ struct StepInput {
   // ignored.
   RoleArray<std::vector<RunSlice>> slices = {};
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
+  PayloadPool* payload_pool = nullptr;          // If not null, it has buffers for the output.
   bool has_parity = false;  // True only if no move connects two positions of one depth.
   // The step has no slices, and only builds the tables of its intervals. See list_table_loads.
   bool prepares_tables = false;
