@@ -41,6 +41,8 @@ is now at least Young's, sqrt(2 C M / r):
 | r, a replay's time over the original's | 0.15 + 1.6 / width. This is fitted to the few runs of [replay.md](replay.md), and not measured at run time. |
 
 It replaced the fixed 2 s before the first recovery. The price is a longer replay: the lost member's share of a longer interval.
+With one of 9 nodes lost, `sliding-step-2g` repeated 3.3 to 7.9% instead of 2.1 to 6.6%, and took 13.8 to 17.6 s instead of 18.6 to 21.2
+(three alternating runs; the new build also has a faster kernel and balancer).
 A fifth of the search time remains the least interval, and decides where copies are cheap, as on loopback.
 
 ## The disk
@@ -51,6 +53,9 @@ retained depths. Two further rules followed:
 - Output entries before the checkpoint go once a log has 512 MiB. They serve only the loss of both copies of a part, which
   then costs a new start instead of a replay from depth 0. That replay saves most on many machines, whose logs are small.
 - A checkpoint first removes a routine snapshot of over 128 MiB. A total power loss during its write returns to the preceding checkpoint.
+
+With both, it peaked at 9.1: 2.6 of output entries, 5.0 of own snapshots, 1.4 of a copy and 0.2 of retained depths. Memory peaked at 9.1 too, with the
+kept snapshot and the tables. It sent 0.16 bytes per position, half of them for checkpoints, because copies are cheap on loopback.
 
 A failed spill used to drop its node even if most of its disk was recomputable. The node now gives up its output entries and copies
 for the rest of the job. Giving them up only once could repeat forever, because a replay writes them again.
