@@ -19,6 +19,8 @@ RULE_COMBINATIONS = [
     {"kind": "parking", "start": ".AA\n.BB", "exit": "left", "interchangeable": [["A", "B"]]},
     {"kind": "parking", "start": "AA.\nBB.", "goal": ".AA\n...", "interchangeable": [["A", "B"]]},
     {"kind": "parking", "start": "AA.\n...", "goal": "...\n.AA"},
+    {"start": "AB.#\nC...", "stops": {"A": "+.+.\n....", "B": ".+..\n..++"}, "metric": "push"},
+    {"start": "A.A#\nAAA.\n.b..", "thin_walls": "....\n..+.\nRD..", "carry": True},
 ]
 
 
@@ -30,6 +32,7 @@ class ReuseTest(PageTest):
 
     def test_reopened_puzzle_has_the_same_canonical_form(self):
         paths = [*WORKLOADS.glob("*.toml"), *REPOSITORY.glob("examples/*.toml")]
+        paths.append(REPOSITORY / "examples" / "forklift.json")
         texts = [path.read_text() for path in paths] + list(map(json.dumps, RULE_COMBINATIONS))
         script = """
             const { formatPuzzle } = await import(`${origin}/board/native_puzzle.js`);

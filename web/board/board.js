@@ -84,6 +84,23 @@ function createTerrain(puzzle) {
   });
 }
 
+function createThinWalls(puzzle) {
+  const traceEdges = (cells, formatEdge) => cells.map((cell) => formatEdge(getCellOrigin(puzzle, cell)));
+  return [
+    ...traceEdges(puzzle.right_thin_walls, ({ x, y }) => `M${x + CELL_SIZE} ${y}v${CELL_SIZE}`),
+    ...traceEdges(puzzle.bottom_thin_walls, ({ x, y }) => `M${x} ${y + CELL_SIZE}h${CELL_SIZE}`),
+  ].map((d) => createSvgElement("path", { d, class: "thin-wall" }));
+}
+
+// Returns a dot in the corner of each cell on which a move of `piece` can end.
+function createStopMarks(puzzle, piece) {
+  return piece.stops.map((cell) => {
+    const { x, y } = getCellOrigin(puzzle, cell);
+    const center = { cx: x + CELL_SIZE - 9, cy: y + 9 };
+    return createSvgElement("circle", { ...center, r: 4, fill: piece.color, class: "stop" });
+  });
+}
+
 // Returns a dashed line along the boundary of `cells`.
 function createGoalOutline(puzzle, cells) {
   const edges = new Set();
@@ -179,13 +196,15 @@ function createEmptyBoard(puzzle, description) {
   return svg;
 }
 
-// Shows one goal at a time, with a selector if the puzzle has several.
+// Shows one goal and the stops of one piece at a time, each with a selector.
 export class Board {
   pieceElements; // By label. Read-only.
   #puzzle;
   #svg;
   #goalLayer = createSvgElement("g", { class: "goal-layer" });
   #goalSelect = createElement("select", { "aria-label": "Goal to show" });
+  #stopLayer = createSvgElement("g", { class: "stop-layer" });
+  #stopSelect = createElement("select", { "aria-label": "Stops to show" });
 
   constructor(puzzle, description) {
     this.#puzzle = puzzle;
@@ -193,7 +212,8 @@ export class Board {
       puzzle.pieces.map((piece) => [piece.label, createPiece(puzzle, piece)]),
     );
     this.#svg = createEmptyBoard(puzzle, description);
-    this.#svg.append(...this.pieceElements.values(), this.#goalLayer);
+    this.#svg.append(...this.pieceElements.values(), ...createThinWalls(puzzle));
+    this.#svg.append(this.#goalLayer, this.#stopLayer);
     const goalCount = puzzle.goals.length;
     updateOptions(
       this.#goalSelect,
@@ -208,6 +228,26 @@ export class Board {
       this.#goalSelect,
     ]);
     if (goalCount > 0) this.showGoal(0);
+    this.#addStopSelector(puzzle.pieces.filter((piece) => piece.stops).map((piece) => piece.label));
+  }
+
+  #addStopSelector(labels) {
+    if (labels.length === 0) return;
+    updateOptions(
+      this.#stopSelect,
+      labels.map((label) => [label, `Stops of ${label}`]),
+    );
+    this.#stopSelect.addEventListener("change", () => this.showStops(this.#stopSelect.value));
+    this.element.append(this.#stopSelect);
+    this.showStops(labels[0]);
+  }
+
+  // Does nothing for a piece that stops anywhere.
+  showStops(label) {
+    const piece = this.#puzzle.pieces.find((candidate) => candidate.label === label);
+    if (!piece.stops) return;
+    this.#stopSelect.value = label;
+    this.#stopLayer.replaceChildren(...createStopMarks(this.#puzzle, piece));
   }
 
   showGoal(goalIndex) {

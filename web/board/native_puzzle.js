@@ -3,6 +3,8 @@
 import { downloadText } from "../common/dom.js";
 import { getCellCoordinates, listClassLabels, subtractCoordinates } from "./position.js";
 
+const listAllCells = (puzzle) => [...Array(puzzle.row_count * puzzle.column_count).keys()];
+
 // Returns a grid's text. `layers` are [token, cells] pairs, of which the last is on top.
 function formatLayers(puzzle, layers) {
   const rows = Array.from({ length: puzzle.row_count }, () => Array(puzzle.column_count).fill("."));
@@ -71,10 +73,10 @@ function deriveAxisKeys(puzzle) {
 
 // Returns the keys that make exactly the pieces of each class identical.
 function deriveClassKeys(puzzle, namedClasses) {
-  const formatRules = ({ cells, moves_horizontally, moves_vertically, closed_cells }) => {
+  const formatRules = ({ cells, moves_horizontally, moves_vertically, closed_cells, stops }) => {
     const coordinates = cells.map((cell) => getCellCoordinates(puzzle, cell));
     const shape = coordinates.map((cell) => subtractCoordinates(cell, coordinates[0]));
-    return JSON.stringify([shape, moves_horizontally, moves_vertically, closed_cells]);
+    return JSON.stringify([shape, moves_horizontally, moves_vertically, closed_cells, stops]);
   };
   const representatives = [...new Map(puzzle.pieces.map((piece) => [piece.class, piece])).values()];
   const rules = representatives.filter((piece) => !namedClasses.has(piece.class)).map(formatRules);
@@ -90,18 +92,33 @@ function deriveClassKeys(puzzle, namedClasses) {
 function deriveMasks(puzzle, namedClasses) {
   const coveredCells = new Set(puzzle.pieces.flatMap((piece) => piece.cells));
   const visibleGates = new Set(puzzle.gates.filter((cell) => !coveredCells.has(cell)));
-  const cells = [...Array(puzzle.row_count * puzzle.column_count).keys()];
   const needsMask = (piece) =>
     piece.closed_cells.some((cell) => namedClasses.has(piece.class) || !visibleGates.has(cell));
   const formatMask = (piece) =>
     formatLayers(puzzle, [
-      ["+", cells],
+      ["+", listAllCells(puzzle)],
       ["#", puzzle.walls],
       [".", piece.closed_cells],
     ]);
   return Object.fromEntries(
     puzzle.pieces.filter(needsMask).map((piece) => [piece.label, formatMask(piece)]),
   );
+}
+
+function deriveRuleKeys(puzzle) {
+  const { right_thin_walls: rightWalls, bottom_thin_walls: bottomWalls } = puzzle;
+  const formatMarks = (...layers) => formatLayers(puzzle, [[".", puzzle.walls], ...layers]);
+  const corners = rightWalls.filter((cell) => bottomWalls.includes(cell));
+  const stoppingPieces = puzzle.pieces.filter((piece) => piece.stops);
+  return {
+    carry: puzzle.carry,
+    thin_walls:
+      rightWalls.length + bottomWalls.length > 0 &&
+      formatMarks(["R", rightWalls], ["D", bottomWalls], ["+", corners]),
+    stops: Object.fromEntries(
+      stoppingPieces.map((piece) => [piece.label, formatMarks(["+", piece.stops])]),
+    ),
+  };
 }
 
 // Returns a native JSON object that the node resolves to `puzzle`.
@@ -118,6 +135,7 @@ export function deriveNativePuzzle(puzzle) {
     ...deriveAxisKeys(puzzle),
     ...deriveClassKeys(puzzle, namedClasses),
     allowed: deriveMasks(puzzle, namedClasses),
+    ...deriveRuleKeys(puzzle),
   };
   const isSet = ([, value]) => (typeof value === "object" ? Object.keys(value).length > 0 : value);
   return Object.fromEntries(Object.entries(native).filter(isSet));
@@ -130,8 +148,10 @@ function formatTomlValue(value) {
 }
 
 // Returns the text of a native JSON object's TOML file.
-export function formatToml({ allowed = {}, ...keys }) {
-  const masks = Object.entries(allowed).map(([label, mask]) => [`allowed.${label}`, mask]);
+export function formatToml({ allowed = {}, stops = {}, ...keys }) {
+  const masks = Object.entries({ allowed, stops }).flatMap(([key, table]) =>
+    Object.entries(table).map(([label, mask]) => [`${key}.${label}`, mask]),
+  );
   return [...Object.entries(keys), ...masks]
     .map(([key, value]) => `${key} = ${formatTomlValue(value)}\n`)
     .join("");

@@ -1,4 +1,4 @@
-// The rules of a resolved puzzle (ResolvedPuzzle in docs/openapi.yaml): legal steps and goals.
+// The rules of a resolved puzzle (ResolvedPuzzle in docs/openapi.yaml): legal steps, groups and goals.
 
 export const ORIGIN = { row: 0, column: 0 };
 export const DIRECTION_STEPS = {
@@ -7,6 +7,7 @@ export const DIRECTION_STEPS = {
   L: { row: 0, column: -1 },
   R: { row: 0, column: 1 },
 };
+export const OPPOSITE_DIRECTIONS = { U: "D", D: "U", L: "R", R: "L" };
 export const ARROW_KEY_DIRECTIONS = {
   ArrowUp: "U",
   ArrowDown: "D",
@@ -69,18 +70,65 @@ export class Position {
     return this.getOffset(label);
   }
 
-  isLegalStep(label, direction) {
-    const { pieces, walls, row_count: rowCount, column_count: columnCount } = this.#puzzle;
-    const piece = pieces.find((candidate) => candidate.label === label);
-    const step = DIRECTION_STEPS[direction];
-    if (!(step.row === 0 ? piece.moves_horizontally : piece.moves_vertically)) return false;
-    const otherCells = pieces.flatMap((other) => (other === piece ? [] : this.#getCells(other)));
-    const blockedCells = new Set([...walls, ...piece.closed_cells, ...otherCells]);
-    return this.#getCells(piece).every((cell) => {
-      const { row, column } = addCoordinates(getCellCoordinates(this.#puzzle, cell), step);
-      const isOnBoard = row >= 0 && row < rowCount && column >= 0 && column < columnCount;
-      return isOnBoard && !blockedCells.has(row * columnCount + column);
+  // Whether the pieces `labels` can move by one cell together. Stops do not restrict a step.
+  isLegalStep(labels, direction) {
+    const { pieces, walls } = this.#puzzle;
+    const members = labels.map((label) => this.#getPiece(label));
+    const otherCells = pieces.flatMap((piece) => (members.includes(piece) ? [] : this.#getCells(piece)));
+    const isHorizontal = DIRECTION_STEPS[direction].row === 0;
+    return members.every((piece) => {
+      if (!(isHorizontal ? piece.moves_horizontally : piece.moves_vertically)) return false;
+      const blockedCells = new Set([null, ...walls, ...piece.closed_cells, ...otherCells]);
+      const cells = this.#getCells(piece);
+      const newCells = cells.map((cell) => this.#findNeighbor(cell, direction));
+      const isSpanned = (cell, side) =>
+        this.#hasThinWall(cell, side) && newCells.includes(this.#findNeighbor(cell, side));
+      return (
+        !cells.some((cell) => this.#hasThinWall(cell, direction)) &&
+        !newCells.some((cell) => blockedCells.has(cell) || isSpanned(cell, "R") || isSpanned(cell, "D"))
+      );
     });
+  }
+
+  isOnStop(label) {
+    const piece = this.#getPiece(label);
+    return piece.stops?.includes(this.#getCells(piece)[0]) ?? true;
+  }
+
+  // Returns the labels of the pieces that `label` can carry: those wholly between its cells.
+  listPocketPieces(label) {
+    if (!this.#puzzle.carry) return [];
+    const carrierCells = new Set(this.#getCells(this.#getPiece(label)));
+    const facesCarrier = (cell, direction) =>
+      cell !== null &&
+      (carrierCells.has(cell) || facesCarrier(this.#findNeighbor(cell, direction), direction));
+    const isInPocket = (cell) =>
+      ["LR", "UD"].some((axis) => [...axis].every((direction) => facesCarrier(cell, direction)));
+    return this.#puzzle.pieces
+      .filter((piece) => piece.label !== label && this.#getCells(piece).every(isInPocket))
+      .map((piece) => piece.label);
+  }
+
+  // Returns the labels that `label` pushes, itself first, or null if none could push them all back.
+  findPushedGroup(label, direction) {
+    const cellLabels = new Map(
+      this.#puzzle.pieces.flatMap((piece) => this.#getCells(piece).map((cell) => [cell, piece.label])),
+    );
+    const collectPushed = (pusher, pushDirection) => {
+      const labels = new Set([pusher]);
+      for (const member of labels) {
+        for (const cell of this.#getCells(this.#getPiece(member))) {
+          labels.add(cellLabels.get(this.#findNeighbor(cell, pushDirection)) ?? member);
+        }
+      }
+      return labels;
+    };
+    const group = [...collectPushed(label, direction)];
+    const pushesBack = (member) => {
+      const labels = collectPushed(member, OPPOSITE_DIRECTIONS[direction]);
+      return group.every((other) => labels.has(other));
+    };
+    return group.some(pushesBack) ? group : null;
   }
 
   // Returns the index of the first goal that holds, or -1.
@@ -98,6 +146,25 @@ export class Position {
 
   listAnchors() {
     return this.#puzzle.pieces.map((piece) => this.#getCells(piece)[0]);
+  }
+
+  #getPiece(label) {
+    return this.#puzzle.pieces.find((piece) => piece.label === label);
+  }
+
+  // Returns null at the board's border.
+  #findNeighbor(cell, direction) {
+    const { row_count: rowCount, column_count: columnCount } = this.#puzzle;
+    const coordinates = getCellCoordinates(this.#puzzle, cell);
+    const { row, column } = addCoordinates(coordinates, DIRECTION_STEPS[direction]);
+    const isOnBoard = row >= 0 && row < rowCount && column >= 0 && column < columnCount;
+    return isOnBoard ? row * columnCount + column : null;
+  }
+
+  #hasThinWall(cell, direction) {
+    const { right_thin_walls: rightWalls, bottom_thin_walls: bottomWalls } = this.#puzzle;
+    const firstCell = "RD".includes(direction) ? cell : this.#findNeighbor(cell, direction);
+    return ("LR".includes(direction) ? rightWalls : bottomWalls).includes(firstCell);
   }
 
   #getCells(piece) {

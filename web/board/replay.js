@@ -7,21 +7,25 @@ import { ORIGIN, Position } from "./position.js";
 const PAUSE_BETWEEN_MOVES_MS = 120;
 
 let board = null;
-let moves = []; // Each is {piece, offsets, caption}; offsets are those of Board.movePiece.
+let moves = []; // Each is {piece, paths, caption}; paths maps labels to the offsets of Board.movePiece.
 let playedCount = 0;
 let playTimer = null;
 
 // Plays `solution` on `position`, and returns its moves.
 function traceMoves(position, solution, captions) {
-  return solution.map(({ piece, path }, index) => {
-    const offsets = [position.getOffset(piece)];
-    for (const direction of path) offsets.push(position.stepPiece(piece, direction));
-    return { piece, offsets, caption: captions[index] };
+  return solution.map(({ piece, with: others = [], path }, index) => {
+    const tracePiece = (label) => [
+      position.getOffset(label),
+      ...[...path].map((direction) => position.stepPiece(label, direction)),
+    ];
+    const paths = new Map([piece, ...others].map((label) => [label, tracePiece(label)]));
+    return { piece, paths, caption: captions[index] };
   });
 }
 
 const scaleBySpeed = (milliseconds) => milliseconds / Number(getElement("replay-speed").value);
-const getDurationMs = (move) => scaleBySpeed(120 + 110 * Math.min(move.offsets.length - 1, 8));
+const getDurationMs = ({ piece, paths }) =>
+  scaleBySpeed(120 + 110 * Math.min(paths.get(piece).length - 1, 8));
 
 function updateControls() {
   const status =
@@ -45,11 +49,15 @@ function showPosition(count) {
   if (count < 0 || count > moves.length) return;
   if (Math.abs(count - playedCount) === 1) {
     const move = moves[Math.min(count, playedCount)];
-    const offsets = count > playedCount ? move.offsets : move.offsets.toReversed();
-    board.movePiece(move.piece, offsets, getDurationMs(move));
+    for (const [label, offsets] of move.paths) {
+      board.movePiece(label, count > playedCount ? offsets : offsets.toReversed(), getDurationMs(move));
+    }
+    board.showStops(move.piece);
   } else {
-    const pieceOffsets = new Map(moves.map((move) => [move.piece, ORIGIN]));
-    for (const move of moves.slice(0, count)) pieceOffsets.set(move.piece, move.offsets.at(-1));
+    const pieceOffsets = new Map([...board.pieceElements.keys()].map((label) => [label, ORIGIN]));
+    for (const move of moves.slice(0, count)) {
+      for (const [label, offsets] of move.paths) pieceOffsets.set(label, offsets.at(-1));
+    }
     for (const [piece, offset] of pieceOffsets) board.movePiece(piece, [offset]);
   }
   playedCount = count;

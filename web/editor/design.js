@@ -39,6 +39,8 @@ const DEFAULT_DESIGN = {
   drawingTarget: "",
   drawingExit: "right",
   drawingAxes: {}, // "horizontal" or "vertical", by the label of a one-cell car.
+  drawingCarry: false,
+  drawingMarks: {}, // Thin walls and stops, as in rule_marks.js.
   rowCount: "5",
   columnCount: "4",
   // One string per row. They also keep the hidden cells, beyond rowCount and columnCount.

@@ -2,11 +2,13 @@
 
 import { formatGrid } from "../board/native_puzzle.js";
 import { addCoordinates, subtractCoordinates } from "../board/position.js";
+import { exportMarks, filterMarks, importMarks } from "./rule_marks.js";
 
 const MAX_SIDE = 32;
 // X, x, o and 0 are omitted because other formats give them a special meaning.
 const NEW_PIECE_LABELS = [..."ABCDEFGHIJKLMNOPQRSTUVWYZabcdefghijklmnpqrstuvwyz123456789"];
 const DRAWABLE_KEYS = ["name", "kind", "metric", "start", "goal", "target", "exit"];
+const RULE_KEYS = ["carry", "thin_walls", "stops"];
 export const AXES = ["horizontal", "vertical"];
 
 // A stroke or key that cannot apply. The message is for the user.
@@ -60,7 +62,7 @@ export const eraseLabels = (grid, labels) =>
   grid.map((tokens) => tokens.map((token) => (labels.includes(token) ? "." : token)));
 
 // Returns the changes of `design` that store the rows. An erased piece also leaves the goal, and
-// loses its axis and role as the target, so that the next piece with its label inherits nothing.
+// loses its axis, stops and role as the target, so that the next piece with its label inherits nothing.
 function createRowChanges(design, start, goal) {
   const labels = listLabels(start);
   const erasedLabels = listLabels([...design.startRows.join("")]).filter(
@@ -73,6 +75,7 @@ function createRowChanges(design, start, goal) {
     drawingAxes: Object.fromEntries(
       Object.entries(design.drawingAxes).filter(([label]) => labels.includes(label)),
     ),
+    drawingMarks: filterMarks(design.drawingMarks, labels),
   };
 }
 
@@ -178,6 +181,8 @@ export function exportDrawing(design) {
   const { start, goal } = getGrids(design);
   const native = { name: design.drawingName, kind: design.drawingKind, start: formatGrid(start) };
   if (design.drawingMetric) native.metric = design.drawingMetric;
+  if (design.drawingCarry) native.carry = true;
+  Object.assign(native, exportMarks(design.drawingMarks, start, listLabels(start)));
   for (const axis of AXES) {
     const labels = listOneCellCars(design).filter((label) => design.drawingAxes[label] === axis);
     if (labels.length > 0) native[axis] = labels;
@@ -190,7 +195,7 @@ export function exportDrawing(design) {
 // Returns the changes of a design that draw `native`, or null if the tools cannot express it.
 export function importDrawing(native) {
   const { start, goal = "" } = native;
-  const drawableKeys = [...DRAWABLE_KEYS, ...(native.kind === "parking" ? AXES : [])];
+  const drawableKeys = [...DRAWABLE_KEYS, ...RULE_KEYS, ...(native.kind === "parking" ? AXES : [])];
   const hasDrawableKeys = Object.keys(native).every((key) => drawableKeys.includes(key));
   if (!hasDrawableKeys || start.includes(" ") || Array.isArray(goal) || /^[.#\n]+$/.test(goal)) {
     return null;
@@ -207,6 +212,8 @@ export function importDrawing(native) {
     drawingAxes: Object.fromEntries(
       AXES.flatMap((axis) => (native[axis] ?? []).map((label) => [label, axis])),
     ),
+    drawingCarry: native.carry ?? false,
+    drawingMarks: importMarks(native),
     rowCount: String(startRows.length),
     columnCount: String(startRows[0].length),
     startRows,

@@ -28,7 +28,16 @@ import {
   placeGoalPiece,
 } from "./drawing.js";
 import { EditableGrid } from "./editable_grid.js";
+import { WALL_LAYERS, getStopLayer, hasMark, isStopLayer, toggleMarks } from "./rule_marks.js";
 
+const START_TOOLS = [
+  ["piece", "Piece"],
+  ["move", "Move"],
+  ["#", "Wall"],
+  ["-", "Gate"],
+  [".", "Erase"],
+  ...WALL_LAYERS.map((edge) => [edge, `Thin wall, ${edge} edge`]),
+];
 const GOAL_TOOL_HINTS = {
   "": "Choose a piece above, then click where it must end up. Other pieces may end anywhere.",
   _: "Click the cells that must be empty at the end.",
@@ -78,6 +87,11 @@ function createGrid(name, applyTool) {
   return new EditableGrid(getElement(`${name}-grid`), {
     startStroke() {
       const [design, mergeKey] = [getDesign(), Symbol("stroke")];
+      const tool = getElement(`${name}-tool`).value;
+      if (WALL_LAYERS.includes(tool) || isStopLayer(tool)) {
+        return (path) =>
+          updateDesign({ drawingMarks: toggleMarks(design.drawingMarks, tool, path) }, mergeKey);
+      }
       return (path) => storeGrid(design, () => applyTool(design, path), mergeKey);
     },
     typeToken(cell, token) {
@@ -119,6 +133,20 @@ function showAxes(design) {
   }
 }
 
+// The stops of a piece are visible while their tool is selected.
+function showStartGrid(design) {
+  const { start } = getGrids(design);
+  const startTool = getElement("start-tool");
+  const stopTools = listLabels(start).map((label) => [getStopLayer(label), `Stops of ${label}`]);
+  updateOptions(startTool, [...START_TOOLS, ...stopTools], startTool.value);
+  const marks = design.drawingMarks;
+  startGrid.showRows(start, needsTarget(design) ? design.drawingTarget : null);
+  startGrid.showMarks((cell) => [
+    ...WALL_LAYERS.map((edge) => [`${edge}-wall`, `thin wall on the ${edge} edge`, hasMark(marks, edge, cell)]),
+    ["stop", "stop", isStopLayer(startTool.value) && hasMark(marks, startTool.value, cell)],
+  ]);
+}
+
 export function showDrawing(design) {
   updateText(getElement("drawing-error"), "");
   showHiddenCells(design);
@@ -138,7 +166,7 @@ export function showDrawing(design) {
   updateOptions(getElement("drawing-target"), pieceOptions, design.drawingTarget);
   getElement("target-options").hidden = design.drawingKind !== "parking";
   getElement("target-options").disabled = !needsTarget(design);
-  startGrid.showRows(start, needsTarget(design) ? design.drawingTarget : null);
+  showStartGrid(design);
   goalGrid.showRows(goal, null);
 }
 
@@ -149,6 +177,7 @@ export function markDrawingError(error) {
   goalGrid.markInvalidCell(isInGoal ? error : undefined);
 }
 
+getElement("start-tool").addEventListener("change", () => showStartGrid(getDesign()));
 getElement("goal-tool").addEventListener("change", showGoalToolHint);
 getElement("car-axes").addEventListener("change", ({ target: { dataset, value } }) =>
   updateDesign({ drawingAxes: { ...getDesign().drawingAxes, [dataset.label]: value } }),
@@ -161,5 +190,7 @@ handleClicks("clear-drawing", () =>
     drawingTarget: "",
     drawingMetric: "",
     drawingAxes: {},
+    drawingCarry: false,
+    drawingMarks: {},
   }),
 );

@@ -95,6 +95,16 @@ export class EditableGrid {
     this.#markOverflow();
   }
 
+  // Adds to each cell the entries of `listMarks(cell)`: a [class, description, isSet] per mark.
+  // It follows showRows.
+  showMarks(listMarks) {
+    for (const button of this.element.querySelectorAll("button")) {
+      for (const [className, description, isSet] of listMarks(getCoordinates(button))) {
+        if (button.classList.toggle(className, isSet)) button.ariaLabel += `, ${description}`;
+      }
+    }
+  }
+
   // Marks the cell at the 1-based `row` and `column`. Without an argument, removes the mark.
   markInvalidCell({ row, column } = {}) {
     this.element.querySelector(".invalid")?.classList.remove("invalid");

@@ -18,6 +18,7 @@ function summarizePuzzle(puzzle) {
     `${puzzle.row_count} × ${puzzle.column_count} ${puzzle.kind} puzzle`,
     formatQuantity(puzzle.pieces.length, "piece"),
     `${puzzle.metric} metric`,
+    ...(puzzle.carry ? ["carrying"] : []),
     puzzle.goals.length > 0 ? formatQuantity(puzzle.goals.length, "goal") : "no goal",
   ].join(", ");
 }

@@ -127,7 +127,9 @@ function describeReplay(job) {
     return { solution, captions: job.card_notation, heading: "Optimal solution" };
   }
   const { solution } = job.best_known_solution;
-  const captions = solution.map(({ piece, path }) => `${piece}:${path}`);
+  const captions = solution.map(
+    ({ piece, with: others = [], path }) => `${[piece, ...others].join("+")}:${path}`,
+  );
   return { solution, captions, heading: "Best known solution, not proven shortest" };
 }
 
