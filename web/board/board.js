@@ -85,7 +85,8 @@ function createTerrain(puzzle) {
 }
 
 function createThinWalls(puzzle) {
-  const traceEdges = (cells, formatEdge) => cells.map((cell) => formatEdge(getCellOrigin(puzzle, cell)));
+  const traceEdges = (cells, formatEdge) =>
+    cells.map((cell) => formatEdge(getCellOrigin(puzzle, cell)));
   return [
     ...traceEdges(puzzle.right_thin_walls, ({ x, y }) => `M${x + CELL_SIZE} ${y}v${CELL_SIZE}`),
     ...traceEdges(puzzle.bottom_thin_walls, ({ x, y }) => `M${x} ${y + CELL_SIZE}h${CELL_SIZE}`),

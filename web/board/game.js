@@ -82,7 +82,10 @@ export class Game {
   // Extends the last move where the metric counts both steps as one. A step back cancels the last.
   #stepGroup(group, direction) {
     for (const label of group) {
-      this.#onStep(label, [this.position.getOffset(label), this.position.stepPiece(label, direction)]);
+      this.#onStep(label, [
+        this.position.getOffset(label),
+        this.position.stepPiece(label, direction),
+      ]);
     }
     const lastMove = this.moves.at(-1);
     const path = lastMove && isSameGroup(lastMove.group, group) ? lastMove.path : null;

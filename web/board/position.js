@@ -74,7 +74,9 @@ export class Position {
   isLegalStep(labels, direction) {
     const { pieces, walls } = this.#puzzle;
     const members = labels.map((label) => this.#getPiece(label));
-    const otherCells = pieces.flatMap((piece) => (members.includes(piece) ? [] : this.#getCells(piece)));
+    const otherCells = pieces.flatMap((piece) =>
+      members.includes(piece) ? [] : this.#getCells(piece),
+    );
     const isHorizontal = DIRECTION_STEPS[direction].row === 0;
     return members.every((piece) => {
       if (!(isHorizontal ? piece.moves_horizontally : piece.moves_vertically)) return false;
@@ -85,7 +87,9 @@ export class Position {
         this.#hasThinWall(cell, side) && newCells.includes(this.#findNeighbor(cell, side));
       return (
         !cells.some((cell) => this.#hasThinWall(cell, direction)) &&
-        !newCells.some((cell) => blockedCells.has(cell) || isSpanned(cell, "R") || isSpanned(cell, "D"))
+        !newCells.some(
+          (cell) => blockedCells.has(cell) || isSpanned(cell, "R") || isSpanned(cell, "D"),
+        )
       );
     });
   }
@@ -112,7 +116,9 @@ export class Position {
   // Returns the labels that `label` pushes, itself first, or null if none could push them all back.
   findPushedGroup(label, direction) {
     const cellLabels = new Map(
-      this.#puzzle.pieces.flatMap((piece) => this.#getCells(piece).map((cell) => [cell, piece.label])),
+      this.#puzzle.pieces.flatMap((piece) =>
+        this.#getCells(piece).map((cell) => [cell, piece.label]),
+      ),
     );
     const collectPushed = (pusher, pushDirection) => {
       const labels = new Set([pusher]);

@@ -50,7 +50,11 @@ function showPosition(count) {
   if (Math.abs(count - playedCount) === 1) {
     const move = moves[Math.min(count, playedCount)];
     for (const [label, offsets] of move.paths) {
-      board.movePiece(label, count > playedCount ? offsets : offsets.toReversed(), getDurationMs(move));
+      board.movePiece(
+        label,
+        count > playedCount ? offsets : offsets.toReversed(),
+        getDurationMs(move),
+      );
     }
     board.showStops(move.piece);
   } else {

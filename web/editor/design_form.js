@@ -22,7 +22,10 @@ function getMergeKey({ target: control, inputType, timeStamp }) {
   return lastTyping;
 }
 
-const readSelection = (textArea) => ({ start: textArea.selectionStart, end: textArea.selectionEnd });
+const readSelection = (textArea) => ({
+  start: textArea.selectionStart,
+  end: textArea.selectionEnd,
+});
 
 function readText({ target: textArea, inputType }) {
   const design = getDesign();

@@ -87,7 +87,11 @@ export function createGridChanges(design, { start, goal }) {
     (label) => JSON.stringify(listCells(oldGoal, label)) !== JSON.stringify(listCells(goal, label)),
   );
   const goalRows = eraseLabels(overlayGrid(design.goalRows, oldGoal), changedLabels);
-  return createRowChanges(design, overlayGrid(design.startRows, start), overlayGrid(goalRows, goal));
+  return createRowChanges(
+    design,
+    overlayGrid(design.startRows, start),
+    overlayGrid(goalRows, goal),
+  );
 }
 
 // Returns the changes of `design` that discard its hidden cells.

@@ -142,7 +142,11 @@ function showStartGrid(design) {
   const marks = design.drawingMarks;
   startGrid.showRows(start, needsTarget(design) ? design.drawingTarget : null);
   startGrid.showMarks((cell) => [
-    ...WALL_LAYERS.map((edge) => [`${edge}-wall`, `thin wall on the ${edge} edge`, hasMark(marks, edge, cell)]),
+    ...WALL_LAYERS.map((edge) => [
+      `${edge}-wall`,
+      `thin wall on the ${edge} edge`,
+      hasMark(marks, edge, cell),
+    ]),
     ["stop", "stop", isStopLayer(startTool.value) && hasMark(marks, startTool.value, cell)],
   ]);
 }

@@ -7,7 +7,7 @@ import { formatEstimate } from "../common/format.js";
 // An estimate costs the node far more than a check, so it waits for a longer pause in editing.
 const FORECAST_DELAY_MS = 500;
 
-let forecastPuzzle = undefined;
+let forecastPuzzle;
 let controller = new AbortController();
 
 async function fetchForecast(puzzle, signal) {

@@ -37,7 +37,9 @@ export function exportMarks(marks, grid, labels) {
   );
   const formatStops = (label) =>
     formatCells((cell) => (hasMark(marks, getStopLayer(label), cell) ? "+" : "."));
-  const stops = labels.map((label) => [label, formatStops(label)]).filter(([, text]) => isMarked(text));
+  const stops = labels
+    .map((label) => [label, formatStops(label)])
+    .filter(([, text]) => isMarked(text));
   return {
     ...(isMarked(thinWalls) && { thin_walls: thinWalls }),
     ...(stops.length > 0 && { stops: Object.fromEntries(stops) }),

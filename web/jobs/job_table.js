@@ -132,9 +132,9 @@ export function watchJobTable(signal, query) {
       rows.map((row) => row.id),
       signal,
     );
-    replies.forEach(({ job, error }, index) =>
-      Object.assign(rows[index], { job, error: error?.message }),
-    );
+    replies.forEach(({ job, error }, index) => {
+      Object.assign(rows[index], { job, error: error?.message });
+    });
     updateText(getElement("table-request-error"), "");
     showTable();
     return !table.filter && listActiveRows().length === 0;

@@ -4,7 +4,12 @@
 import { createBadge, createElement } from "../common/dom.js";
 import { formatCount, formatTime } from "../common/format.js";
 import { replaceOptionNames } from "../common/option_titles.js";
-import { formatLabels, formatOptimalMoves, getProvenSolution, getSolutionCount } from "./job_figures.js";
+import {
+  formatLabels,
+  formatOptimalMoves,
+  getProvenSolution,
+  getSolutionCount,
+} from "./job_figures.js";
 
 const createJobLink = (job) =>
   createElement("a", { class: "long-text", href: `#/jobs/${job.id}` }, job.name || job.id);
