@@ -105,7 +105,7 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   record.expanded_count = get_sum(report.counters(), kExpandedCounter);
   const double nanoseconds =
       report.work_nanoseconds() > 0
-          ? static_cast<double>(report.work_nanoseconds())
+          ? static_cast<double>(report.work_nanoseconds() + report.table_nanoseconds())
           : static_cast<double>(compute_total_load(report.read_digests())) * kNanosecondsPerLoad;
   const Duration busy_time(static_cast<Duration::rep>(nanoseconds * member.slowdown));
   measure_time(record.balancing_time, [&] { table.complete_report(busy_time, {}, member.speed); });

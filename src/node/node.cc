@@ -87,6 +87,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   environment_.node_id = options_.node_id;
   for (const NodeConfig& node : options_.config.nodes)
     environment_.machines.push_back(node.machine);
+  environment_.has_only_loopback_links = std::ranges::all_of(
+      options_.config.nodes,
+      [](const NodeConfig& node) { return is_loopback_host(node.peer_address.host); });
   environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
   environment_.max_worker_count = compute_descriptor_budget(options_).worker_count;

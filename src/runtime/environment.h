@@ -121,6 +121,7 @@ struct Environment {
   BootId boot_id = 0;
   std::vector<std::string> machines;     // The failure domain of every node, indexed by NodeId.
   std::shared_ptr<const Roster> roster;  // The membership protocol replaces it.
+  bool has_only_loopback_links = false;  // All nodes are on this machine.
   std::string worker_address;            // Empty on a node.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
   // Grants the part of that limit which the process can allocate.

@@ -75,6 +75,9 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
   if (get_counter(kExpandedRecordCounter) + get_counter(kPendingRecordCounter) == 0) return false;
   state.set_output_bytes_per_key(get_counter(kOutputByteCounter) /
                                  std::max<std::uint64_t>(get_frontier_size(state), 1));
+  state.set_work_nanoseconds(summary.work_nanoseconds());
+  state.set_max_work_nanoseconds(
+      std::max(state.depth() == 0 ? 0 : state.max_work_nanoseconds(), summary.work_nanoseconds()));
   state.set_depth(state.depth() + 1);
   state.set_phase_work(state.phase_work() + get_frontier_size(state));
   return true;
@@ -172,6 +175,20 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
   } else {
     schedule_trace_layer(state, summary, context);
   }
+}
+
+// Returns the positions that the tables stand for in the choice of the width. A change of the width
+// builds them again, so a search spreads them out early, and leaves them only far behind its peak.
+std::uint64_t estimate_table_size(const wire::SearchState& state) {
+  constexpr std::uint64_t kMaxTableLoadPerKey = 400;
+  constexpr std::uint64_t kMinDeclineFactor = 8;
+  // A position takes a quarter of this. The rest allows for the tables that a change builds.
+  constexpr std::uint64_t kNanosecondsPerPosition = 300;
+  const bool has_declined =
+      kMinDeclineFactor * state.work_nanoseconds() < state.max_work_nanoseconds();
+  return std::min(state.table_load(), has_declined
+                                          ? state.work_nanoseconds() / kNanosecondsPerPosition
+                                          : kMaxTableLoadPerKey * get_frontier_size(state));
 }
 
 }  // namespace
@@ -347,12 +364,10 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
   const auto count_keys = [&](RunRole role) {
     return get_digest(state.expected_digests(), role).count;
   };
-  // A change of the width builds the tables again, as far as the frontier visits them.
-  constexpr std::uint64_t kMaxTableLoadPerKey = 400;
-  const std::uint64_t table_load = std::min(state.table_load(), kMaxTableLoadPerKey * size);
   // The goal positions are the first depth of the second search, so they must stay spread out.
-  return table_load + std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
-                               count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
+  return estimate_table_size(state) +
+         std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
+                  count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {

@@ -42,5 +42,17 @@ TEST(SearchStateTest, ForecastExtrapolatesOnlyAFrontierThatHasDoubled) {
   EXPECT_EQ(forecast_size(1, 0), 64'000);
 }
 
+TEST(SearchStateTest, TablesCountTowardTheWidthUntilTheWorkHasDeclined) {
+  wire::SearchState state;
+  add_digest(*state.mutable_expected_digests(), kOlderRole, {10'000, 0});
+  add_digest(*state.mutable_expected_digests(), kPreviousRole, {10'000, 0});
+  state.set_table_load(1'000'000);
+  state.set_work_nanoseconds(30'000'000);
+  state.set_max_work_nanoseconds(60'000'000);
+  EXPECT_EQ(forecast_frontier_size(state), 1'010'000);
+  state.set_max_work_nanoseconds(1'000'000'000);
+  EXPECT_EQ(forecast_frontier_size(state), 110'000);
+}
+
 }  // namespace
 }  // namespace neroli

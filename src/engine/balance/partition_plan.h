@@ -42,6 +42,7 @@ struct PartitionPlanInput {
   std::size_t node_count = 1;
   std::uint32_t thread_count = 1;
   bool has_tables = false;
+  std::uint64_t work_nanoseconds = 0;  // Of the last step. 0 without tables.
 };
 
 // Returns the next round's partition plan: it has the driver's moves, or else the offered ranges go

@@ -5,6 +5,18 @@
 #include "runtime/grid.h"
 
 namespace neroli {
+namespace {
+
+// The remaining slots build the tables of the others' active ranges, which take about 30 times
+// their work. Twice that, and about 15 times their work for the rest of the search, must be less
+// than the time that the others would add to 50 more rounds.
+bool is_narrowing_repaid(std::uint64_t width, std::uint64_t new_width,
+                         const PartitionPlanInput& input, const SearchTuning& tuning) {
+  return 3 * input.work_nanoseconds <=
+         2 * tuning.slot_cost * width * new_width * input.thread_count;
+}
+
+}  // namespace
 
 // A round's search time falls with 1 / width, and its exchange time grows with sqrt(width). Their
 // sum is least where the positions per thread are proportional to sqrt(width).
@@ -36,6 +48,7 @@ std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,
     new_width =
         width < column_count ? std::min(2 * fastest_width, column_count) : 2 * fastest_width;
   }
+  if (new_width < width && !is_narrowing_repaid(width, new_width, input, tuning)) new_width = width;
   // An incomplete row needs links outside the grid, which only the last one is worth.
   if (new_width >= input.member_count) return input.member_count;
   return new_width == width ? width : round_down_width(new_width, input.node_count, tuning);

@@ -17,6 +17,19 @@ TEST(RoundWidthTest, ThinFrontierStaysOnOneNode) {
   EXPECT_EQ(choose_width_of_600(25, 19'999), 1);
 }
 
+TEST(RoundWidthTest, NarrowsOnlyIfThatRepaysTheTables) {
+  const auto choose_width_of_64 = [](std::uint64_t work_milliseconds) {
+    return choose_width(64,
+                        {.frontier_size = 400'000,
+                         .member_count = 64,
+                         .node_count = 64,
+                         .work_nanoseconds = work_milliseconds * 1'000'000},
+                        {});
+  };
+  EXPECT_EQ(choose_width_of_64(300), 64);
+  EXPECT_EQ(choose_width_of_64(200), 20);
+}
+
 TEST(RoundWidthTest, FirstRowFillsBeforeTheOthers) {
   EXPECT_EQ(choose_width_of_600(1, 1'000'000'000), 25);
   EXPECT_EQ(choose_width_of_600(25, 1'000'000'000), 600);

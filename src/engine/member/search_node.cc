@@ -21,6 +21,7 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
           .memory = memory,
           .node_id = environment.node_id,
           .node_count = environment.get_node_count(),
+          .shrinks_sent_records = !environment.has_only_loopback_links,
           .run_store = std::make_shared<RunStore>(
               *environment.file_system, environment.memory_accountant,
               RunStore::Limits{tuning.run_memory_bytes.value_or(memory.max_run_bytes),

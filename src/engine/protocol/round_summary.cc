@@ -127,6 +127,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
   summary.mutable_total_counters()->MergeFrom(later.total_counters());
   summary.set_work_nanoseconds(summary.work_nanoseconds() + later.work_nanoseconds());
+  summary.set_table_nanoseconds(summary.table_nanoseconds() + later.table_nanoseconds());
   summary.mutable_unit_prefixes()->MergeFrom(later.unit_prefixes());
   summary.mutable_unit_microseconds()->MergeFrom(later.unit_microseconds());
   if (later.has_moves()) *summary.mutable_moves() = later.moves();

@@ -47,6 +47,8 @@ struct SearchTuning {
   std::uint64_t message_cost = 1'000'000;
   std::uint64_t stage_cost = 1'000'000;
   std::uint64_t byte_cost = 7;
+  // What each further slot adds to a thin round: 0.1 ms on loopback, 0.6 ms on shared hosts.
+  std::uint64_t slot_cost = 300'000;
   // Larger clusters exchange data only along the rows and columns of their grid.
   std::size_t max_mesh_size = 64;
   // A frame is sent when it reaches this size, or at the end of the depth.

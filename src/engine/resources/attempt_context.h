@@ -23,6 +23,8 @@ struct NodeResources {
   MemoryPlan memory;
   NodeId node_id = 0;
   std::size_t node_count = 1;  // In an attempt, it includes the workers.
+  // Pruning, merging and coding the records for other members cost more than a byte on loopback.
+  bool shrinks_sent_records = true;
   std::shared_ptr<RunStore> run_store;
   std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
   MemoryAccountant memory_accountant = MemoryAccountant();

@@ -163,7 +163,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->keeps_sent_runs.fill(input->caches_output);
   input->keeps_sent_runs[kPreviousRole] |= cuts_step();
   // Gap-coded keys do not compress.
-  input->compresses_routed_runs = state_.table_load() > 0;
+  input->compresses_routed_runs = state_.table_load() > 0 && context_->node.shrinks_sent_records;
   const SearchPhase& phase = get_search_phase(state_);
   input->step_options = phase.get_step_options(state_, context_->puzzle, *context_->space);
   if (state_.is_replay()) return input;
@@ -381,7 +381,7 @@ void MemberTable::add_lookahead_result(RoundTask task, TaskResult result) {
   } else if (std::holds_alternative<SourceTask>(task)) {
     sealed_lookahead_->set_sources(std::move(result.sources));
   } else {
-    preparation_nanoseconds_ += result.summary.work_nanoseconds();
+    preparation_nanoseconds_ += result.summary.table_nanoseconds();
     unprepared_intervals_ =
         subtract_intervals(unprepared_intervals_, std::get<PreparationTask>(task).intervals);
   }
@@ -572,11 +572,11 @@ void MemberTable::measure_speed(Duration thread_time, SpeedEstimate& speed) {
   const NodeResources& node = context_->node;
   if (get_table_load() == 0) return speed.add_round(load_, thread_time, node.tuning);
   constexpr std::uint64_t kNanosecondsPerLoad = 8;
-  // Tables have no lookahead in thin rounds, so a member's time then goes mostly to messages.
+  // With less work than this many of the smallest tasks, a member's time goes mostly to messages.
   constexpr std::uint64_t kMinTaskCount = 50;
-  const std::uint64_t load =
-      (report_.work_nanoseconds() + std::exchange(preparation_nanoseconds_, 0)) /
-      kNanosecondsPerLoad;
+  const std::uint64_t load = (report_.work_nanoseconds() + report_.table_nanoseconds() +
+                              std::exchange(preparation_nanoseconds_, 0)) /
+                             kNanosecondsPerLoad;
   const bool is_small =
       load < kMinTaskCount * node.tuning.min_task_key_count * node.memory.thread_count;
   speed.add_round(load_ == 0 ? 0 : load, thread_time, node.tuning, is_small);
@@ -622,7 +622,8 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
                                  .member_count = static_cast<std::size_t>(state_.members_size()),
                                  .node_count = context_->node.node_count,
                                  .thread_count = state_.thread_count(),
-                                 .has_tables = state_.table_load() > 0};
+                                 .has_tables = state_.table_load() > 0,
+                                 .work_nanoseconds = state_.work_nanoseconds()};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
   // A narrowing search has left most tables for good.
   if (state_.table_load() > 0 && partition_plan_.output_width < partition_plan_.input_width)

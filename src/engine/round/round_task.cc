@@ -100,7 +100,9 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
       add_position_counts(summary.uncounted_position_count(), output.uncounted_position_count));
   summary.set_min_pruned_length(
       merge_pruned_lengths(summary.min_pruned_length(), output.min_pruned_length.value_or(0)));
-  summary.set_work_nanoseconds(summary.work_nanoseconds() + output.count_work_nanoseconds());
+  summary.set_table_nanoseconds(summary.table_nanoseconds() + output.table_nanoseconds);
+  for (const PrefixWork& work : output.prefix_work)
+    summary.set_work_nanoseconds(summary.work_nanoseconds() + work.nanoseconds);
   if (input.unit_prefixes && input.depth % kUnitReportInterval == 0)
     report_unit_work(*input.unit_prefixes, output.prefix_work, summary);
   count_neighbors(*input.context->space, output.sample_keys, counters);
@@ -302,7 +304,7 @@ void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& 
                                 .partition_map = input.output_map.get(),
                                 .prepares_tables = true,
                                 .stop_token = input.context->stopper.get_token()});
-  result.summary.set_work_nanoseconds(output.count_work_nanoseconds());
+  result.summary.set_table_nanoseconds(output.table_nanoseconds);
 }
 
 void run_task(const RoundInput& input, const SourceTask& task, TaskResult& result) {

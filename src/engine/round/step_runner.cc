@@ -148,6 +148,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;
   step.payload_pool = &input.context->node.run_store->get_payload_pool();
+  step.shrinks_sent_records = input.context->node.shrinks_sent_records;
   step.has_position_limit = input.position_limit != nullptr;
   step.ends_at_goal = input.step_options.ends_at_goal;
   step.bound = bound;

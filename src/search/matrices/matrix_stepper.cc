@@ -39,8 +39,12 @@ class MatrixStepper final : public DepthStepper {
                  }) {}
 
   StepOutput run_step(const StepInput& input) override {
-    if (input.prepares_tables) prepare_tables(input);
-    list_band_owners(*input.partition_map);
+    if (input.prepares_tables) {
+      prepare_tables(input);
+    } else {
+      static const PartitionMap kSoleOwnerMap;
+      list_band_owners(input.shrinks_sent_records ? *input.partition_map : kSoleOwnerMap);
+    }
     Task task(input);
     pass_on_older_depth(task);
     successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {

@@ -26,6 +26,8 @@ struct StepInput {
   RoleArray<std::vector<RunSlice>> slices = {};
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
   PayloadPool* payload_pool = nullptr;          // If not null, it has buffers for the output.
+  // If false, the step spends no time on making its candidates for other owners smaller.
+  bool shrinks_sent_records = true;
   bool has_parity = false;  // True only if no move connects two positions of one depth.
   // The step has no slices, and only builds the tables of its intervals. See list_table_loads.
   bool prepares_tables = false;
@@ -68,12 +70,6 @@ struct PrefixWork {
 };
 
 struct StepOutput {
-  [[nodiscard]] std::uint64_t count_work_nanoseconds() const {
-    std::uint64_t nanoseconds = table_nanoseconds;
-    for (const PrefixWork& work : prefix_work) nanoseconds += work.nanoseconds;
-    return nanoseconds;
-  }
-
   // By the role that they have in the next step, which also receives the input runs that have a
   // get_next_role.
   RoleArray<std::vector<OwnedRun>> runs;
