@@ -140,7 +140,7 @@ void ItemBoard::index_items(const RuleTable& rules) {
   }
 }
 
-void ItemBoard::encode_word(const Position& position, Word& word) const {
+Word ItemBoard::encode_word(const Position& position) const {
   std::array items_by_first_cell = empty_items_;
   CellSet first_cells = all_cells_;
   for (std::size_t piece = 0; piece < position.size(); ++piece) {
@@ -149,11 +149,12 @@ void ItemBoard::encode_word(const Position& position, Word& word) const {
     items_by_first_cell[find_first_cell(cells)] = index;
     first_cells ^= cells & (cells - 1);
   }
-  word.resize(count_cells(first_cells));
+  Word word(count_cells(first_cells));
   for (ItemIndex& index : word) {
     index = items_by_first_cell[find_first_cell(first_cells)];
     first_cells &= first_cells - 1;
   }
+  return word;
 }
 
 Position ItemBoard::decode_word(Word word) const {

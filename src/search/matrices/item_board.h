@@ -78,7 +78,7 @@ class ItemBoard {
   }
 
   // Precondition: `position` is reachable.
-  void encode_word(const Position& position, Word& word) const;
+  [[nodiscard]] Word encode_word(const Position& position) const;
   // `word` can be in any order.
   [[nodiscard]] Position decode_word(Word word) const;
 

@@ -165,6 +165,39 @@ std::uint32_t MatrixPlan::find_strip(const MatrixBlock& block, Side side, std::u
          ranks.begin();
 }
 
+MatrixBit MatrixPlan::encode_position(const Position& position) const {
+  const Word word = board.encode_word(position);
+  const auto suffix_items = std::span(word).subspan(cut_level);
+  WordGraph::Suffix suffix;
+  for (const ItemIndex item : suffix_items) {
+    suffix.counts += board.get_item(item).count_unit;
+    suffix.cells |= board.get_item(item).cells;
+  }
+  const MatrixBlock& block = get_node_block(graph.find_node(suffix));
+  std::array<WordGraph::Cursor, 2> lines{{{block.node}, {block.node}}};
+  auto& [row, column] = lines;
+  for (const ItemIndex item : std::views::reverse(std::span(word).first(cut_level)))
+    row = graph.follow_item(row, kPrefixSide, item);
+  for (const ItemIndex item : suffix_items) column = graph.follow_item(column, kSuffixSide, item);
+  std::array<std::uint32_t, 2> strip_indices{};
+  std::array<std::uint32_t, 2> ranks{};
+  MatrixBand band;
+  for (const Side side : kSides) {
+    const WordGraph::Cursor& line = lines[side];
+    strip_indices[side] = find_strip(block, side, line.parity, line.first_ranks[0]);
+    band.strips[side] = get_strip(block, side, strip_indices[side]);
+    ranks[side] = line.first_ranks[0] - band.strips[side].first_ranks[line.parity];
+  }
+  const std::uint32_t bit = ranks[get_other_side(block.stored_side)];
+  const std::uint32_t panel_index =
+      band.get_layout().get_panel_index(block.stored_side, bit / kPanelBitCount) +
+      ranks[block.stored_side];
+  return {(block.get_band_index(strip_indices[kPrefixSide], strip_indices[kSuffixSide]) *
+           kMatricesPerBand) +
+              (row.parity * get_parity_bit(kPrefixSide)) + column.parity,
+          (panel_index * kPanelBitCount) + (bit % kPanelBitCount)};
+}
+
 Position MatrixPlan::decode_position(MatrixBit bit) const {
   const MatrixBand band = find_band(bit.matrix / kMatricesPerBand);
   const MatrixLayout layout = band.get_layout();

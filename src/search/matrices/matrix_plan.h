@@ -70,6 +70,8 @@ struct MatrixPlan {
   // Returns the index of the strip that has a line.
   [[nodiscard]] std::uint32_t find_strip(const MatrixBlock& block, Side side, std::uint32_t parity,
                                          std::uint32_t rank) const;
+  // Precondition: `position` is reachable.
+  [[nodiscard]] MatrixBit encode_position(const Position& position) const;
   // Throws CorruptDataError if `bit` is no position.
   [[nodiscard]] Position decode_position(MatrixBit bit) const;
 

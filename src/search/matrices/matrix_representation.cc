@@ -9,7 +9,6 @@
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/matrix_stepper.h"
-#include "search/matrices/position_locator.h"
 
 namespace neroli {
 
@@ -166,15 +165,12 @@ class MatrixRepresentation final : public Representation {
   [[nodiscard]] std::vector<LocatedKey> locate_keys(std::span<const KeyWord> keys) const {
     const std::size_t word_count = space_->get_key_word_count();
     std::vector<LocatedKey> located_keys;
-    PositionLocator locator(*plan_);
     located_keys.reserve(keys.size() / word_count);
     for (std::uint32_t offset = 0; offset < keys.size(); offset += word_count) {
       located_keys.push_back(
-          {locator.locate_position(space_->decode_key(keys.subspan(offset, word_count))), offset});
+          {plan_->encode_position(space_->decode_key(keys.subspan(offset, word_count))), offset});
     }
-    std::ranges::sort(located_keys, {}, [](const LocatedKey& key) {
-      return (std::uint64_t{key.bit.matrix} << 32) + key.bit.address;
-    });
+    std::ranges::sort(located_keys, {}, &LocatedKey::bit);
     return located_keys;
   }
 

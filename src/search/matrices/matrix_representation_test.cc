@@ -11,7 +11,6 @@
 #include "puzzle/formats/native_format.h"
 #include "search/local/role_runs.h"
 #include "search/matrices/matrix_choice.h"
-#include "search/matrices/position_locator.h"
 #include "search/positions/position_representation.h"
 #include "tests/support/workloads.h"
 
@@ -115,7 +114,7 @@ TEST(MatrixRepresentationTest, PlanCountsAndNumbersTheLegalPositions) {
     const MatrixPlan plan(puzzle, orientation, {.node_count = 100, .move_count = 100});
     // The domino has 4 placements, and the two squares take 2 of the other 4 cells.
     EXPECT_EQ(plan.graph.count_words(), 24);
-    EXPECT_EQ(plan.decode_position(PositionLocator(plan).locate_position(start)), start);
+    EXPECT_EQ(plan.decode_position(plan.encode_position(start)), start);
   }
   EXPECT_THROW(MatrixPlan(puzzle, 0, {.node_count = 3, .move_count = 100}), RepresentationError);
 }
@@ -128,8 +127,7 @@ TEST(MatrixRepresentationTest, TilesOfBothPermutationParitiesHaveSeparateMatrice
   for (std::size_t piece = 1; piece < start.size(); ++piece) {
     Position unreachable = start;
     std::swap(unreachable[piece - 1], unreachable[piece]);
-    EXPECT_NE(PositionLocator(plan).locate_position(unreachable).matrix,
-              PositionLocator(plan).locate_position(start).matrix)
+    EXPECT_NE(plan.encode_position(unreachable).matrix, plan.encode_position(start).matrix)
         << "piece=" << piece;
   }
 }
