@@ -15,17 +15,6 @@
 namespace neroli {
 namespace {
 
-// The mean of kRoleLoads over a typical round's input.
-constexpr std::uint64_t kLoadPerKey = 3;
-
-// Returns the size of a LoadProfile that is to be cut into `part_count` parts.
-std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
-
-bool has_matrices(const wire::SearchState& state) {
-  return RepresentationChoice::decode_id(state.representation_id()).kind ==
-         RepresentationKind::kMatrices;
-}
-
 // No task reads the goal runs, so a missing one would otherwise go unnoticed.
 void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
   for (const auto& run : runs[kGoalRole]) {
@@ -62,6 +51,11 @@ void MemberTable::reset_table(wire::SearchState state, PartitionPlan partition_p
   partition_plan_ = std::move(partition_plan);
   runs_ = std::move(runs);
   admitted_runs_.clear();
+}
+
+bool MemberTable::has_matrices() const {
+  return RepresentationChoice::decode_id(state_.representation_id()).kind ==
+         RepresentationKind::kMatrices;
 }
 
 MemberTable::TableIdentity MemberTable::identify_tables() const {
@@ -116,7 +110,7 @@ std::uint64_t MemberTable::get_min_task_key_count() const {
   constexpr std::uint64_t kMatrixKeyCost = 5;
   constexpr std::uint64_t kMatrixVisitCost = 200;
   const std::uint64_t key_count = context_->node.tuning.min_task_key_count;
-  if (!has_matrices(state_)) return key_count;
+  if (!has_matrices()) return key_count;
   const std::uint64_t keys_per_record =
       compute_total_load(state_.expected_digests()) / kLoadPerKey / (expanded_record_count_ + 1);
   return 1 + (key_count / (kMatrixKeyCost + (kMatrixVisitCost / (keys_per_record + 1))));
@@ -282,20 +276,19 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
   // Large ones would delay the routed runs for other members, and load too much of a spilled input.
   constexpr std::uint64_t kLargeTaskFactor = 3;
-  const bool has_large_tasks = has_matrices(state_) && partition_plan_.grid.get_width() == 1 &&
+  const bool has_large_tasks = has_matrices() && partition_plan_.grid.get_width() == 1 &&
                                context_->node.run_store->is_mostly_free();
   std::uint64_t max_load =
       get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1);
   // The first step of matrices mostly builds tables, whose cost the load does not predict.
   constexpr std::uint64_t kFirstTasksPerThread = 16;
   const std::size_t thread_count = context_->node.memory.thread_count;
-  if (has_matrices(state_) && expanded_record_count_ == 0 && !state_.is_replay() &&
-      thread_count > 1) {
+  if (has_matrices() && expanded_record_count_ == 0 && !state_.is_replay() && thread_count > 1) {
     max_load = std::min(max_load, std::max(load_ / thread_count / kFirstTasksPerThread,
                                            get_min_task_key_count() * kLoadPerKey));
   }
   // A running task holds both its input and its output, so all of them get a small part of a depth.
-  if (has_matrices(state_)) {
+  if (has_matrices()) {
     constexpr std::uint64_t kTasksPerThread = 12;
     const std::uint64_t min_key_count =
         std::max(get_task_key_count() / 16, get_min_task_key_count());
@@ -321,7 +314,7 @@ StepResults MemberTable::take_finished_results() {
 }
 
 bool MemberTable::cuts_step() const {
-  return state_.action() == wire::ROUND_ACTION_STEP && has_matrices(state_) &&
+  return state_.action() == wire::ROUND_ACTION_STEP && has_matrices() &&
          state_.members_size() > 1 && !state_.is_replay() &&
          !is_step_cached(state_, state_.step()) &&
          get_frontier_size(state_) / partition_plan_.input_width >=
@@ -351,121 +344,6 @@ void MemberTable::route_results(RoundPlan& plan, const StepResults& results) {
                                   context_->space->get_key_word_count();
   for (const RunRole role : kRunRoles)
     plan_migration(plan, results.output[role], role, foreign_intervals, key_count);
-}
-
-RoundPlan MemberTable::plan_preparation() const {
-  // The next round waits for the running tasks, which take a few milliseconds.
-  constexpr std::uint64_t kTaskLoad = 500;
-  if (state_.action() != wire::ROUND_ACTION_STEP ||
-      partition_plan_.target_shares.size() != partition_plan_.output_width)
-    return {};
-  RoundPlan plan;
-  for (IntervalSet& intervals : divide_intervals(
-           *table_loads_,
-           intersect_intervals(unprepared_intervals_,
-                               list_owned_intervals(*partition_plan_.output_map, slot_)),
-           1, kTaskLoad, kTaskLoad)) {
-    plan.tasks.emplace_back(PreparationTask{std::move(intervals)});
-  }
-  plan.input = create_round_input();
-  return plan;
-}
-
-void MemberTable::add_lookahead_result(RoundTask task, TaskResult result) {
-  auto* const step = std::get_if<StepTask>(&task);
-  if (step != nullptr && sealed_lookahead_) {
-    record_probe("engine.sealed_lookahead");
-    sealed_lookahead_->add_result(*step, result);
-  } else if (step != nullptr) {
-    lookahead_.add_step(std::move(step->intervals), std::move(result));
-  } else if (std::holds_alternative<SourceTask>(task)) {
-    sealed_lookahead_->set_sources(std::move(result.sources));
-  } else {
-    preparation_nanoseconds_ += result.summary.table_nanoseconds();
-    unprepared_intervals_ =
-        subtract_intervals(unprepared_intervals_, std::get<PreparationTask>(task).intervals);
-  }
-}
-
-SumList MemberTable::discard_lookahead() {
-  SumList counters = std::exchange(lookahead_, Lookahead()).get_counters();
-  if (auto lookahead = std::exchange(sealed_lookahead_, std::nullopt))
-    add_sums(counters, lookahead->get_results().summary.counters());
-  return counters;
-}
-
-// A search on one member can be suspended before its next round, which would repeat the lookahead.
-bool MemberTable::can_look_ahead() const {
-  return state_.action() == wire::ROUND_ACTION_STEP && partition_plan_.output_width > 1 &&
-         !is_choice_due() && !is_step_cached(state_, state_.step() + 1) &&
-         state_.suspension() == wire::SUSPENSION_NONE;
-}
-
-bool MemberTable::has_watermarks() const {
-  return has_matrices(state_) && !state_.is_replay() && can_look_ahead() &&
-         get_frontier_size(state_) >= context_->node.tuning.min_lookahead_key_count *
-                                          state_.thread_count() * partition_plan_.input_width;
-}
-
-std::shared_ptr<RoundInput> MemberTable::create_lookahead_input() const {
-  std::shared_ptr<RoundInput> input = create_round_input();
-  input->is_lookahead = true;
-  ++input->depth;
-  return input;
-}
-
-void MemberTable::plan_sealed_lookahead(RoundPlan& plan) {
-  // The next round waits for the running tasks, and each task reads the indices of all candidates.
-  constexpr std::uint64_t kTasksPerLookaheadStep = 3;
-  constexpr std::uint64_t kMaxTaskLoadRatio = 4;
-  const NodeResources& node = context_->node;
-  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs_);
-  const std::uint64_t load = compute_load(weighted_runs);
-  const std::uint64_t task_count =
-      kTasksPerLookaheadStep * node.tuning.lookahead_step_count * node.memory.thread_count;
-  const std::uint64_t task_load =
-      std::clamp<std::uint64_t>(load / task_count, 1, get_task_key_count() * kLoadPerKey);
-  sealed_lookahead_.emplace(LoadProfile(weighted_runs, count_samples(load / task_load)),
-                            SealedLookahead::Limits{.min_task_load = task_load / kMaxTaskLoadRatio,
-                                                    .max_task_load = task_load,
-                                                    .total_load = load});
-  plan.input = create_lookahead_input();
-  plan.tasks.emplace(plan.tasks.begin(),
-                     SourceTask{list_owned_intervals(*partition_plan_.output_map, slot_),
-                                partition_plan_.input_map});
-}
-
-std::optional<StepTask> MemberTable::take_sealed_task(const std::vector<bool>& sealed_slots) {
-  if (!sealed_lookahead_ || !context_->node.run_store->is_mostly_free()) return std::nullopt;
-  return sealed_lookahead_->take_task(runs_, sealed_slots);
-}
-
-RoundPlan MemberTable::plan_lookahead() {
-  if (get_table_load() > 0) {
-    RoundPlan plan = plan_preparation();
-    // A member that has just joined does not know the input map, and therefore no sources.
-    if (has_watermarks() && slot_ < partition_plan_.input_width) plan_sealed_lookahead(plan);
-    return plan;
-  }
-  const NodeResources& node = context_->node;
-  // Accepted keys prove that a next round exists. A completion task reads all late candidates of
-  // its intervals, so they must fit in memory. They are about as large as this member's output.
-  const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
-  if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.thread_count ||
-      !can_look_ahead() || !node.run_store->is_mostly_free() ||
-      get_sum(report_.counters(), kOutputByteCounter) >
-          node.memory.task_bytes * node.memory.thread_count * node.tuning.lookahead_step_count) {
-    return {};
-  }
-  RoundPlan plan;
-  plan.input = create_lookahead_input();
-  lookahead_ = Lookahead(runs_[kCandidateRole].size());
-  // The next round waits for the running steps, so they are small.
-  const std::uint64_t step_load = compute_load(weight_runs(runs_)) /
-                                  node.tuning.lookahead_step_count / node.memory.thread_count;
-  add_step_tasks(plan, runs_, kept_intervals_,
-                 std::clamp<std::uint64_t>(step_load, 1, get_task_key_count() * kLoadPerKey));
-  return plan;
 }
 
 void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
@@ -514,7 +392,7 @@ wire::EntryHeader MemberTable::create_entry_header(wire::EntryKind kind) const {
 std::optional<LogEntry> MemberTable::create_snapshot() const {
   if (has_search_failed(state_)) return std::nullopt;
   LogEntry snapshot{create_entry_header(wire::ENTRY_KIND_SNAPSHOT)};
-  snapshot.header.set_has_seeds(state_.has_seeds() || (state_.is_replay() && has_matrices(state_)));
+  snapshot.header.set_has_seeds(state_.has_seeds() || (state_.is_replay() && has_matrices()));
   if (!is_search_ended(state_)) snapshot.content.runs = runs_;
   return snapshot;
 }

@@ -66,6 +66,13 @@ class MemberTable final : public RoundTable {
   // The representation ID and the bound that the steppers are for.
   using TableIdentity = std::pair<std::uint64_t, std::optional<BoundChoice>>;
 
+  // The mean of kRoleLoads over a typical round's input.
+  static constexpr std::uint64_t kLoadPerKey = 3;
+
+  // Returns the size of a LoadProfile that is to be cut into `part_count` parts.
+  static std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
+
+  [[nodiscard]] bool has_matrices() const;
   [[nodiscard]] TableIdentity identify_tables() const;
   void release_replaced_tables(const TableIdentity& earlier_tables);
   // Returns true if the round can take long on this member or the driver, whatever its input.
@@ -89,16 +96,11 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool cuts_step() const;
   void route_results(RoundPlan& plan, const StepResults& results);
   void plan_cut(RoundPlan& plan, const RunTable& runs, const StepResults& results) const;
-  [[nodiscard]] bool can_look_ahead() const;
-  [[nodiscard]] bool has_watermarks() const;
-  [[nodiscard]] std::shared_ptr<RoundInput> create_lookahead_input() const;
-  void plan_sealed_lookahead(RoundPlan& plan);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals,
                       std::uint64_t min_key_count = 0);
   void plan_entries(RoundPlan& plan, const RunTable& runs) const;
   [[nodiscard]] wire::EntryHeader create_entry_header(wire::EntryKind kind) const;
-  [[nodiscard]] RoundPlan plan_preparation() const;
   [[nodiscard]] std::uint64_t get_table_load() const {
     return table_loads_ ? table_loads_->get_load({}) : 0;
   }
@@ -106,6 +108,14 @@ class MemberTable final : public RoundTable {
   void update_units();
   void measure_speed(Duration thread_time, SpeedEstimate& speed);
   void add_offers();
+
+  // member_lookahead.cc
+
+  [[nodiscard]] bool can_look_ahead() const;
+  [[nodiscard]] bool has_watermarks() const;
+  [[nodiscard]] std::shared_ptr<RoundInput> create_lookahead_input() const;
+  [[nodiscard]] RoundPlan plan_preparation() const;
+  void plan_sealed_lookahead(RoundPlan& plan);
 
   std::shared_ptr<const AttemptContext> context_;
   std::shared_ptr<StepperPool> steppers_;
