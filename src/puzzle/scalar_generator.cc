@@ -165,16 +165,18 @@ std::optional<ScalarGenerator::TracedMove> ScalarGenerator::find_move_to(
     return std::tuple(traced.move.members.size(), traced.path.size(), std::string_view(traced.path),
                       anchors[traced.move.members.front()]);
   };
+  std::vector<std::size_t> departed_pieces;
+  for (std::size_t index = 0; index < anchors.size(); ++index) {
+    if (!is_occupied(index, 0)) departed_pieces.push_back(index);
+  }
   place_pieces(anchors);
   std::optional<TracedMove> best;
   for (const MoveGroup& group : group_finder_.find_groups(rules_, anchors, occupants_)) {
     const int distance = total_distance / static_cast<int>(group.members.size());
-    const auto has_arrived = [&](std::size_t index) {
-      return is_occupied(index, has_member(group.members, index) ? distance : 0);
-    };
-    // The first test only rejects most groups early.
-    if (!has_arrived(group.members.front()) ||
-        !std::ranges::all_of(std::views::iota(std::size_t{0}, anchors.size()), has_arrived))
+    const auto is_member = [&](std::size_t index) { return has_member(group.members, index); };
+    const auto has_arrived = [&](std::size_t index) { return is_occupied(index, distance); };
+    if (!std::ranges::all_of(departed_pieces, is_member) ||
+        !std::ranges::all_of(group.members, has_arrived))
       continue;
     std::optional<std::string> path = find_path(group, distance);
     if (!path) continue;
