@@ -14,6 +14,8 @@
 
 namespace neroli {
 
+// The kernel calls the lines of MatrixLayout::stored_side rows, and the others columns.
+
 // One matrix at one depth.
 struct MatrixVisit {
   const BandTables* tables = nullptr;

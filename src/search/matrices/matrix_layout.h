@@ -12,7 +12,7 @@ namespace neroli {
 inline constexpr std::uint32_t kPanelBitCount = 512;
 inline constexpr std::uint32_t kPanelWordCount = kPanelBitCount / 32;
 
-// A matrix's rows times its columns are at most this.
+// A matrix's rows times its columns are at most this. Most plans use half of it.
 inline constexpr std::uint32_t kMaxMatrixArea = 1 << 23;
 // With that area, these lines per side keep a matrix below 2^16 panels.
 inline constexpr std::uint32_t kMaxMatrixLineCount = 28 << 10;

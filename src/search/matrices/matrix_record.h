@@ -18,7 +18,8 @@ using RecordWords = std::span<const std::uint32_t>;
 inline constexpr std::uint32_t kHeaderUnit = 1U << kPanelWordCount;
 
 // A set of positions of one matrix, as the nonzero words of its nonzero panels. Those of a complete
-// depth are ascending rows. Candidates can be rows or columns, and repeat in any order.
+// depth are ascending, and of the stored side. Candidates can be of either side, and repeat in any
+// order.
 struct PanelRecord {
   // Calls visit(address of the word's first bit, word) for each word.
   void visit_words(const auto& visit) const {

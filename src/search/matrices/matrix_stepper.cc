@@ -18,6 +18,8 @@ namespace {
 
 // Grouping more successors by matrix gives fewer records, and runs that fewer tasks read.
 constexpr std::size_t kMaxSuccessorBytes = 1 << 20;
+// The visit of another band with this many successors would evict them from the cache.
+constexpr std::size_t kLargeBandSuccessorBytes = 192 << 10;
 constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPreviousRole};
 
 class MatrixStepper final : public DepthStepper {
@@ -67,11 +69,14 @@ class MatrixStepper final : public DepthStepper {
       Band next_band = take_band(unread_records, task);
       plan_prefetches(next_band);
       const std::uint64_t earlier_count = task.output.position_counts[0];
+      const std::size_t earlier_bytes = successors_.get_byte_count();
       visit_band(band, task);
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
       task.output.prefix_work.push_back({band.index, estimate_nanoseconds(band)});
       band = std::move(next_band);
-      if (successors_.get_byte_count() >= std::min(kMaxSuccessorBytes, scratch_byte_limit_ / 10))
+      if (successors_.get_byte_count() >=
+          std::min({kMaxSuccessorBytes, earlier_bytes + kLargeBandSuccessorBytes,
+                    scratch_byte_limit_ / 10}))
         write_successors(task, merger);
       drain_excess_output(task);
     }
