@@ -21,7 +21,7 @@ std::uint64_t count_positions(RecordWords words, WordArray& array) {
   std::fill_n(array.get_words() + words.size(), kPanelWordCount, 0);
   Part counts = broadcast_word(0);
   for (std::size_t index = 0; index < words.size(); index += kPartLaneCount)
-    counts = hn::Add(counts, count_bits(load_part(&words[index])));
+    counts = hn::Add(counts, count_part_bits(load_part(&words[index])));
   return hn::GetLane(hn::SumOfLanes(PartTag(), counts));
 }
 
@@ -54,7 +54,7 @@ HWY_NOINLINE std::uint64_t count_goals(const MatrixVisit& visit, const PanelReco
   Part counts = broadcast_word(0);
   visit_goal_panels(visit, rows, panels, [&](std::size_t /*index*/, const auto& get_part) HWY_ATTR {
     visit_parts([&](std::uint32_t offset)
-                    HWY_ATTR { counts = hn::Add(counts, count_bits(get_part(offset))); });
+                    HWY_ATTR { counts = hn::Add(counts, count_part_bits(get_part(offset))); });
   });
   return hn::GetLane(hn::SumOfLanes(PartTag(), counts));
 }

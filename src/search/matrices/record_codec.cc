@@ -137,7 +137,7 @@ PanelRecord unpack_arrays(std::size_t panel_count, std::string_view arrays, Pane
     const Part indices = add_prefix_sums(hn::Xor(part, lanes), last_index);
     store_part(hn::Or(indices, lanes), headers + index);
     max_offset = hn::Max(max_offset, hn::Sub(indices, first_index));
-    word_counts = hn::Add(word_counts, count_bits(lanes));
+    word_counts = hn::Add(word_counts, count_part_bits(lanes));
   });
   const std::uint32_t offset = hn::GetLane(hn::MaxOfLanes(PartTag(), max_offset)) / kHeaderUnit;
   const std::size_t word_count = hn::GetLane(hn::SumOfLanes(PartTag(), word_counts));

@@ -145,7 +145,7 @@ HWY_INLINE void read_nonzero_bytes(const std::uint8_t* input, ByteBits bits, con
 }
 
 // Returns lanes whose sum is the number of set bits of `part`.
-HWY_INLINE Part count_bits(Part part) {
+HWY_INLINE Part count_part_bits(Part part) {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_SCALAR
   return hn::PopulationCount(part);
 #else
