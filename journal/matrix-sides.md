@@ -70,4 +70,7 @@ A panel of a large tray has 16 to 30 positions, and most panels are nonzero. Eac
 
 Wrong guess: the compressing loops looked as if loads waited for the addresses of earlier stores. A microbenchmark showed that they do not.
 
+Random records under AddressSanitizer found an older fault: a record could name a parity that its band lacks, and the kernel then read
+tables that did not exist. The fuzzer had packed its valid records only for matrix 0.
+
 What is left of the memory is 3.3 to 3.9 bytes of runs, of which candidates are 1.1 to 2.0, and about 10 MiB of scratch arrays per thread.

@@ -90,7 +90,7 @@ void check_input(KeyWord band, std::size_t target_index, std::string_view bytes)
   hwy::SetSupportedTargetsForTest(kTargets[target_index]);
   auto& representation = representations[target_index];
   if (!representation) representation = create_tray_representation();
-  step_payload(*representation, band, check_round_trip(bytes, 0));
+  step_payload(*representation, band, check_round_trip(bytes, bytes.size() % kMatricesPerBand));
   // Unlike a run's payload, the input has no spare capacity that would hide a read beyond it.
   try {
     RecordBuffer buffer;

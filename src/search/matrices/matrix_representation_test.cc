@@ -90,6 +90,21 @@ TEST(MatrixRepresentationTest, RowsHaveOneDigestForAllInstructionSetsAndOwners) 
   }
 }
 
+TEST(MatrixRepresentationTest, StepRejectsARecordOfAParityThatThePlanLacks) {
+  const Puzzle puzzle = create_tray("piece", "['AB...', 'CD...']");
+  const auto space = create_position_space(puzzle);
+  const auto representation = create_matrix_representation(
+      choose_matrix_plan(puzzle, get_matrix_plan_limits(1 << 30)), space, MemoryAccountant());
+  const PartitionMap partition_map;
+  RoleRuns runs;
+  runs[kCandidateRole] =
+      representation->encode_keys(kCandidateRole, space->get_start_key(), partition_map);
+  runs[kCandidateRole].at(0).run.payload.at(0) |= 1;  // The matrix's index in its band.
+  StepInput input{.intervals = {PrefixInterval{}}, .partition_map = &partition_map};
+  assign_input_slices(runs, input);
+  EXPECT_THROW(representation->create_stepper(2 << 20)->run_step(input), CorruptDataError);
+}
+
 TEST(MatrixRepresentationTest, DesignsOfTrillionsOfPlacementsStartLikePositions) {
   constexpr std::size_t kDepthCount = 5;
   for (const Puzzle& puzzle : {read_workload("large/stairwell-piece"),

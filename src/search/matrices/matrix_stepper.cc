@@ -1,5 +1,6 @@
 #include "search/matrices/matrix_stepper.h"
 
+#include <fmt/core.h>
 #include <malloc.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/errors.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/record_hasher.h"
 #include "search/runs/record_run.h"
@@ -219,6 +221,16 @@ class MatrixStepper final : public DepthStepper {
     }
   }
 
+  // Throws CorruptDataError for a matrix without lines, which has no tables either.
+  static MatrixIndex find_matrix(const Band& band, std::string_view payload) {
+    const MatrixIndex index = read_index_in_band(payload);
+    for (const Side side : kSides) {
+      if (band.tables->line_counts[side][get_side_parity(index, side)] == 0)
+        throw CorruptDataError(fmt::format("band={} has no matrix={}", band.index, index));
+    }
+    return index;
+  }
+
   void distribute_records(const Band& band, Task& task) {
     for (MatrixVisit& visit : visits_) {
       for (auto* records :
@@ -228,9 +240,9 @@ class MatrixStepper final : public DepthStepper {
       visit.candidates.clear();
     }
     for (const RecordView& record : band.records[kOlderRole])
-      visits_[read_index_in_band(record.payload)].older.push_back(record);
+      visits_[find_matrix(band, record.payload)].older.push_back(record);
     for (const RecordView& record : band.records[kCandidateRole])
-      visits_[read_index_in_band(record.payload)].candidates.push_back(record);
+      visits_[find_matrix(band, record.payload)].candidates.push_back(record);
     // A conversion can leave more records than a band has matrices.
     previous_buffers_.resize(
         std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
@@ -238,7 +250,7 @@ class MatrixStepper final : public DepthStepper {
     const PanelRange range = band.tables->layout.get_range(band.tables->layout.stored_side);
     for (const auto& [prefix, payload] : band.records[kPreviousRole]) {
       task.output.read_digests[kPreviousRole] += compute_record_digest({prefix, payload});
-      const MatrixIndex index = read_index_in_band(payload);
+      const MatrixIndex index = find_matrix(band, payload);
       const PanelRecord record = unpack_record(payload, *buffer++, range);
       visits_[index].previous.push_back(record);
       for (const Side side : kSides)
