@@ -27,9 +27,32 @@ halving. That needs no timer, and adds one to three messages per link in a large
 
 **Measurement.** Four shared cores cannot show a barrier's cost, so I ran the real engine in the simulator, with each task taking its
 measured CPU time. Noise multiplied that by a log-normal factor with σ = 0.25, drawn per node every 100 ms. Both versions shared one core, so
-that they ran at the same speed. `sliding-step-2g`, seconds in distributed rounds, one run each:
+that they ran at the same speed. `sliding-step-2g` with migration, seconds in distributed rounds, one number per run:
 
-RESULTS
+| nodes | noise | barrier | lookahead | gain |
+| --: | --- | --: | --: | --: |
+| 4 | none | 7.78 | 7.85 | -1% |
+| 4 | yes | 9.42 | 9.06 | 4% |
+| 8 | none | 4.60; 4.97 | 4.64; 4.89 | 0% |
+| 8 | yes | 5.73 | 5.27 | 8% |
+| 16 | none | 2.79 | 2.67 | 4% |
+| 16 | yes | 3.42; 3.62 | 3.30; 3.36 | 5% |
+| 32, on `large-9-4-piece` | yes | 6.77 | 6.35 | 6% |
+
+With relays forced in every round:
+
+| nodes | σ | barrier | only markers | with watermarks |
+| --: | --: | --: | --: | --: |
+| 16 | 0.25 | 3.58; 3.66 | 3.55; 3.61 | 3.51; 3.59 |
+| 16 | 0.5 | 5.32 | 5.10 | 4.89 |
+| 25 | 0.25 | 2.88 | 2.83 | 2.85 |
+
+On four real one-thread nodes of an overloaded machine, three alternating runs showed no clear difference: 10.3 to 11.3 s with the barrier and 9.5 to 10.7
+without. Beside a process that took a random core every 100 ms, they took 11.4 to 12.4 and 10.9 to 13.0 s.
+
+The prototype gained 5 to 14% from this. **What limits it:** the lookahead fills a third to a half of the waiting time, but a member that was last in one round
+is usually last in the next, and has had no time to look ahead. Only the balancer shortens that. The lookahead also adds 2 to 8% of CPU time on this small
+design, in listing sources, in slicing all runs for each scattered task, and in allocation. It is untested beyond 32 nodes, and on separate machines.
 
 ## The cut
 

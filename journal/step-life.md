@@ -1,8 +1,9 @@
 # The life of a step
 
 Three goals change what a step is. Capacity wants its input freed as it is read, scale wants several steps open at
-once, and endurance wants to stop or fail in the middle of one. This is one design for all three. `spec/step_life.pml`
-models it. **Only part 0 of the [build order](#build-order) exists**; [step-memory.md](step-memory.md) has its figures.
+once, and endurance wants to stop or fail in the middle of one. This is one design for all three. **It was not built:**
+[open-steps.md](open-steps.md) replaces parts 3, 4 and 7 of its [build order](#build-order) with smaller mechanisms, and commit ae03280 has its model.
+[step-memory.md](step-memory.md) has the figures of part 0.
 
 ## The problem
 
