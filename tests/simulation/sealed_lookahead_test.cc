@@ -7,7 +7,7 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kConversionDepth = 10;
+constexpr std::size_t kEarlyConversionDepth = 10;
 constexpr const char* kLookaheadProbe = "engine.sealed_lookahead";
 
 // The parameter is the node count. Beyond 4, the members relay runs, and 7 leave a row incomplete.
@@ -16,7 +16,7 @@ class SealedLookaheadTest : public ::testing::TestWithParam<std::size_t> {
   static Scenario create_scenario() {
     Scenario scenario = create_large_job_scenario(GetParam(), 1);
     scenario.options.work_duration = {1ms, 2ms, 0.05, 100ms};
-    scenario.tuning.conversion_depth = kConversionDepth;
+    scenario.tuning.conversion_depth = kEarlyConversionDepth;
     scenario.tuning.has_small_bands = true;
     scenario.tuning.min_lookahead_key_count = 1;
     scenario.tuning.max_mesh_size = 4;
@@ -33,7 +33,7 @@ class SealedLookaheadTest : public ::testing::TestWithParam<std::size_t> {
 };
 
 TEST_P(SealedLookaheadTest, ExpandsEachPositionOnce) {
-  RunningJob job(create_scenario(), kConversionDepth);
+  RunningJob job(create_scenario(), kEarlyConversionDepth);
   const SearchStatistics statistics = job.verify_result(0);
   EXPECT_EQ(statistics.recoveries, 0);
   EXPECT_EQ(statistics.positions_expanded, puzzle_.result.reachable_positions);
@@ -43,7 +43,7 @@ TEST_P(SealedLookaheadTest, ExpandsEachPositionOnce) {
 }
 
 TEST_P(SealedLookaheadTest, SurvivesAWipeAfterEachOfSeveralLookaheads) {
-  RunningJob job(create_scenario(), kConversionDepth);
+  RunningJob job(create_scenario(), kEarlyConversionDepth);
   for (NodeId node_id = 1; node_id < 4; ++node_id) {
     ASSERT_TRUE(wait_for_lookahead(job));
     job.simulator.crash_node(node_id);

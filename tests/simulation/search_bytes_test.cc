@@ -15,13 +15,13 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kNodeCount = 4;
+constexpr std::size_t kMeasuredNodeCount = 4;
 
 // Returns the size on the disks of the members' own parts of the newest checkpoint, per position of
 // its two depths.
 double measure_checkpoint_bytes(Simulator& simulator, const std::vector<std::uint64_t>& histogram) {
   std::map<std::uint64_t, std::vector<std::uint64_t>> part_sizes;  // By depth.
-  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+  for (NodeId node_id = 0; node_id < kMeasuredNodeCount; ++node_id) {
     Disk disk;  // Reading removes the files that are still being written.
     disk.restore_snapshot(simulator.get_disk(node_id).take_snapshot());
     const std::unique_ptr<FileSystem> file_system = disk.mount_file_system();
@@ -30,7 +30,8 @@ double measure_checkpoint_bytes(Simulator& simulator, const std::vector<std::uin
         part_sizes[entry.header.state().depth()].push_back(count_content_bytes(entry.content));
     }
   }
-  std::erase_if(part_sizes, [](const auto& element) { return element.second.size() < kNodeCount; });
+  std::erase_if(part_sizes,
+                [](const auto& element) { return element.second.size() < kMeasuredNodeCount; });
   if (part_sizes.empty()) throw std::runtime_error("no checkpoint is whole");
   const auto& [depth, sizes] = *part_sizes.rbegin();
   return std::accumulate(sizes.begin(), sizes.end(), 0.0) /
@@ -39,7 +40,7 @@ double measure_checkpoint_bytes(Simulator& simulator, const std::vector<std::uin
 
 TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
   constexpr std::size_t kWideDepth = 105;
-  Scenario scenario = create_large_job_scenario(kNodeCount, 1);
+  Scenario scenario = create_large_job_scenario(kMeasuredNodeCount, 1);
   scenario.tuning = {};
   scenario.tuning.positions_per_thread = 1000;
   scenario.tuning.move_repayment_percent = 1'000'000;  // Bands move only when the width changes.

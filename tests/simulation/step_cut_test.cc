@@ -7,13 +7,13 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr NodeId kMemberCount = 4;
-constexpr std::size_t kConversionDepth = 10;
+constexpr NodeId kCutMemberCount = 4;
+constexpr std::size_t kCutConversionDepth = 10;
 
 Scenario create_cut_scenario() {
-  Scenario scenario = create_long_job_scenario(kMemberCount, 1);
+  Scenario scenario = create_long_job_scenario(kCutMemberCount, 1);
   scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
-  scenario.tuning.conversion_depth = kConversionDepth;
+  scenario.tuning.conversion_depth = kCutConversionDepth;
   scenario.tuning.has_small_bands = true;
   scenario.tuning.min_lookahead_key_count = 1;
   scenario.tuning.min_cut_key_count = 1;
@@ -97,7 +97,7 @@ TEST_P(StepCutTest, NewDriverResumesFromTheCuts) {
 // The resumed step is a checkpoint, whose snapshots and copies hold the seeds.
 TEST_P(StepCutTest, SecondFailureReplaysTheResumedStep) {
   wipe_during_cut(2);
-  ASSERT_TRUE(wait_for_probes(job_, "engine.resume_from_seeds", kMemberCount - 1));
+  ASSERT_TRUE(wait_for_probes(job_, "engine.resume_from_seeds", kCutMemberCount - 1));
   ASSERT_TRUE(wait_for_probes(job_, "engine.checkpoint_confirmed", 1));
   restart_with_empty_disk(job_, 1);
   EXPECT_EQ(verify_result(0).recoveries, 2);
@@ -105,7 +105,7 @@ TEST_P(StepCutTest, SecondFailureReplaysTheResumedStep) {
 
 TEST_P(StepCutTest, SecondFailureCutsTheResumedStep) {
   wipe_during_cut(2);
-  ASSERT_TRUE(wait_for_probes(job_, "engine.resume_from_seeds", kMemberCount - 1));
+  ASSERT_TRUE(wait_for_probes(job_, "engine.resume_from_seeds", kCutMemberCount - 1));
   wipe_during_cut(1);
   EXPECT_EQ(verify_result(0).recoveries, 2);
 }
