@@ -61,11 +61,12 @@ class RepresentationCatalog::PlanMemory {
 RepresentationCatalog::RepresentationCatalog(const Puzzle& puzzle,
                                              std::shared_ptr<const PositionSpace> space,
                                              MemoryAccountant accountant,
-                                             MemoryAccountant table_budget)
+                                             MemoryAccountant table_budget, FileSystem* file_system)
     : puzzle_(puzzle),
       space_(std::move(space)),
       accountant_(std::move(accountant)),
-      table_budget_(std::move(table_budget)) {
+      table_budget_(std::move(table_budget)),
+      file_system_(file_system) {
   const auto evict = [this](std::uint64_t /*byte_count*/) { evict_representations(); };
   evictors_ = {accountant_.add_evictor(evict), table_budget_.add_evictor(evict)};
 }
@@ -225,7 +226,7 @@ std::shared_ptr<const Representation> RepresentationCatalog::create_matrices(
         puzzle_, parameters, memory->create_limits(stop_token, /*budget_count=*/INFINITY));
     keep_matrix_plan(plan, memory);
   }
-  return create_matrix_representation(std::move(plan), space_, accountant_);
+  return create_matrix_representation(std::move(plan), space_, accountant_, file_system_);
 }
 
 const Representation& RepresentationCatalog::get_representation(RepresentationChoice choice,

@@ -17,6 +17,7 @@
 
 namespace neroli {
 
+class FileSystem;
 struct MatrixPlan;
 
 // Identifies a representation of one puzzle.
@@ -50,9 +51,10 @@ class RepresentationCatalog {
  public:
   using Pin = std::shared_ptr<void>;
 
-  // `puzzle` must outlive the catalog.
+  // `puzzle` must outlive the catalog, and so must any `file_system`, to which tables then spill.
   RepresentationCatalog(const Puzzle& puzzle, std::shared_ptr<const PositionSpace> space,
-                        MemoryAccountant accountant, MemoryAccountant table_budget);
+                        MemoryAccountant accountant, MemoryAccountant table_budget,
+                        FileSystem* file_system = nullptr);
 
   // The result may outlive the catalog.
   [[nodiscard]] Pin pin_representations();
@@ -127,6 +129,7 @@ class RepresentationCatalog {
   std::shared_ptr<const PositionSpace> space_;
   MemoryAccountant accountant_;  // For tables.
   MemoryAccountant table_budget_;
+  FileSystem* file_system_;
   std::shared_ptr<PinCount> pins_ = std::make_shared<PinCount>();
   std::once_flag weighted_space_flag_;
   std::shared_ptr<const PositionSpace> weighted_space_;

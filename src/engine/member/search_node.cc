@@ -28,6 +28,7 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
                                memory.max_run_bytes}),
           .steppers = std::make_shared<StepperInventory>(environment.memory_accountant),
           .memory_accountant = environment.memory_accountant,
+          .puzzles = std::make_shared<PuzzleCache>(&*environment.file_system),
           .shutdown_token = environment.shutdown_token};
 }
 

@@ -6,10 +6,10 @@ namespace neroli {
 
 PreparedPuzzle::PreparedPuzzle(const std::string& canonical_puzzle,
                                const MemoryAccountant& accountant,
-                               const MemoryAccountant& table_budget)
+                               const MemoryAccountant& table_budget, FileSystem* file_system)
     : puzzle(deserialize_puzzle(canonical_puzzle)),
       space(create_position_space(puzzle)),
-      catalog(puzzle, space, accountant, table_budget),
+      catalog(puzzle, space, accountant, table_budget, file_system),
       bounds(puzzle, *space, accountant) {}
 
 const ComponentHashFunction& PreparedPuzzle::get_hash_function() {
@@ -25,8 +25,8 @@ std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& c
   std::weak_ptr<PreparedPuzzle>& entry = puzzles_[canonical_puzzle];
   std::shared_ptr<PreparedPuzzle> prepared = entry.lock();
   if (!prepared)
-    entry = prepared =
-        std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant, *table_budget_);
+    entry = prepared = std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant,
+                                                        *table_budget_, file_system_);
   return prepared;
 }
 

@@ -15,7 +15,7 @@ namespace neroli {
 struct PreparedPuzzle {
   // Throws InputError if `canonical_puzzle` is invalid.
   PreparedPuzzle(const std::string& canonical_puzzle, const MemoryAccountant& accountant,
-                 const MemoryAccountant& table_budget);
+                 const MemoryAccountant& table_budget, FileSystem* file_system = nullptr);
 
   // Can take long. Throws RepresentationError. Precondition: the caller holds a pin of `catalog`.
   const Representation& get_representation(std::uint64_t representation_id,
@@ -39,11 +39,15 @@ struct PreparedPuzzle {
 // Lets all users of one puzzle on a node share its representations' tables. Thread-safe.
 class PuzzleCache {
  public:
+  // Tables spill to any `file_system`, which must outlive the puzzles.
+  explicit PuzzleCache(FileSystem* file_system = nullptr) : file_system_(file_system) {}
+
   // Throws InputError if `canonical_puzzle` is invalid.
   std::shared_ptr<PreparedPuzzle> prepare_puzzle(const std::string& canonical_puzzle,
                                                  const MemoryAccountant& accountant);
 
  private:
+  FileSystem* file_system_;
   std::mutex mutex_;
   std::optional<MemoryAccountant> table_budget_;
   std::map<std::string, std::weak_ptr<PreparedPuzzle>> puzzles_;

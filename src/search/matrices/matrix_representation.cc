@@ -25,10 +25,10 @@ class MatrixRepresentation final : public Representation {
  public:
   MatrixRepresentation(std::shared_ptr<const MatrixPlan> plan,
                        std::shared_ptr<const PositionSpace> space,
-                       const MemoryAccountant& accountant)
+                       const MemoryAccountant& accountant, FileSystem* file_system)
       : plan_(std::move(plan)),
         space_(std::move(space)),
-        cache_(*plan_, accountant),
+        cache_(*plan_, accountant, file_system),
         accountant_(accountant) {}
 
   [[nodiscard]] std::unique_ptr<DepthStepper> create_stepper(
@@ -184,8 +184,9 @@ class MatrixRepresentation final : public Representation {
 
 std::shared_ptr<const Representation> create_matrix_representation(
     std::shared_ptr<const MatrixPlan> plan, std::shared_ptr<const PositionSpace> space,
-    const MemoryAccountant& accountant) {
-  return std::make_shared<MatrixRepresentation>(std::move(plan), std::move(space), accountant);
+    const MemoryAccountant& accountant, FileSystem* file_system) {
+  return std::make_shared<MatrixRepresentation>(std::move(plan), std::move(space), accountant,
+                                                file_system);
 }
 
 }  // namespace neroli

@@ -23,8 +23,9 @@ std::uint64_t count_unshared_bytes(const BandTables& tables) {
 
 }  // namespace
 
-TableCache::TableCache(const MatrixPlan& plan, MemoryAccountant accountant)
+TableCache::TableCache(const MatrixPlan& plan, MemoryAccountant accountant, FileSystem* file_system)
     : pool_(accountant),
+      file_(file_system),
       plan_(plan),
       accountant_(std::move(accountant)),
       pages_((plan.band_count / kPageSize) + 1),
@@ -71,7 +72,11 @@ void TableCache::prepare_tables(std::uint64_t band, BandBuilder& builder) {
 }
 
 std::shared_ptr<const BandTables> TableCache::add_tables(std::uint64_t band, BandBuilder& builder) {
-  auto tables = std::make_shared<const BandTables>(builder.build_tables(band));
+  const TableFile::Location location = lock_entry(band).entry.location;
+  std::optional<BandTables> spilled_tables = file_.read_tables(location, pool_);
+  if (!spilled_tables) lock_entry(band).entry.location = {};
+  auto tables = std::make_shared<const BandTables>(spilled_tables ? std::move(*spilled_tables)
+                                                                  : builder.build_tables(band));
   const std::size_t byte_count =
       sizeof(BandTables) +
       ((tables->words.capacity() + tables->target_bands.capacity()) * sizeof(std::uint32_t));
@@ -79,9 +84,18 @@ std::shared_ptr<const BandTables> TableCache::add_tables(std::uint64_t band, Ban
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
     const auto [lock, entry] = lock_entry(band);
-    entry = {tables, std::move(*memory), entry.depth};
+    entry.tables = tables;
+    entry.memory = std::move(*memory);
+  } else {
+    spill_tables(band, *tables);
   }
   return tables;
+}
+
+void TableCache::spill_tables(std::uint64_t band, const BandTables& tables) {
+  if (lock_entry(band).entry.location.size > 0) return;
+  const TableFile::Location location = file_.write_tables(tables);
+  lock_entry(band).entry.location = location;
 }
 
 void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth) {
@@ -98,10 +112,12 @@ void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth)
   std::uint64_t freed_bytes = 0;
   for (const auto& [depth, band] : bands_by_depth) {
     if (freed_bytes >= byte_count) break;
-    const auto [lock, entry] = lock_entry(band);
-    const Entry evicted = std::exchange(entry, {nullptr, {}, depth});
-    if (evicted.tables)
-      freed_bytes += evicted.memory.get_byte_count() + count_unshared_bytes(*evicted.tables);
+    auto [lock, entry] = lock_entry(band);
+    const Entry evicted = std::exchange(entry, {nullptr, {}, depth, entry.location});
+    lock.unlock();
+    if (!evicted.tables) continue;
+    if (end_depth == kUnlimited) spill_tables(band, *evicted.tables);
+    freed_bytes += evicted.memory.get_byte_count() + count_unshared_bytes(*evicted.tables);
   }
   if (freed_bytes > 0) pool_.remove_expired_entries();
 }

@@ -9,17 +9,20 @@
 
 #include "base/memory_accountant.h"
 #include "search/matrices/band_builder.h"
+#include "search/matrices/table_file.h"
 
 namespace neroli {
 
 // Keeps the tables of the bands that a node has visited, for as long as nothing else needs their
-// memory. Thread-safe. Its methods throw CorruptDataError for a band that does not exist.
+// memory, and then in a TableFile. Thread-safe. Its methods throw CorruptDataError for a band that
+// does not exist.
 class TableCache {
  public:
-  // `plan` must outlive the cache.
-  TableCache(const MatrixPlan& plan, MemoryAccountant accountant);
+  // `plan` and `file_system` must outlive the cache. Without the latter, no tables are spilled.
+  TableCache(const MatrixPlan& plan, MemoryAccountant accountant,
+             FileSystem* file_system = nullptr);
 
-  // Builds the tables unless they are cached. Throws RepresentationError.
+  // Reads or builds the tables unless they are cached. Throws RepresentationError.
   std::shared_ptr<const BandTables> get_tables(std::uint64_t band, std::uint64_t depth,
                                                BandBuilder& builder);
   // Returns nullptr unless the tables are cached.
@@ -40,6 +43,7 @@ class TableCache {
     std::shared_ptr<const BandTables> tables;
     MemoryReservation memory;
     std::uint64_t depth = kUnvisited;  // Of the last visit.
+    TableFile::Location location;
   };
 
   // The entries of consecutive bands. A node visits few of the pages of a large plan.
@@ -55,7 +59,9 @@ class TableCache {
   std::mutex& get_mutex(std::size_t page) { return mutexes_[page % mutexes_.size()].mutex; }
   LockedEntry lock_entry(std::uint64_t band);
   std::shared_ptr<const BandTables> add_tables(std::uint64_t band, BandBuilder& builder);
+  void spill_tables(std::uint64_t band, const BandTables& tables);
   // Drops the tables of the earliest visits before `end_depth`, until `byte_count` bytes are free.
+  // Those of an unlimited `end_depth` are still in use, and are spilled.
   void evict_tables(std::uint64_t byte_count, std::uint64_t end_depth);
 
   struct alignas(64) AlignedMutex {
@@ -63,6 +69,7 @@ class TableCache {
   };
   std::array<AlignedMutex, 256> mutexes_;
   WordPool pool_;
+  TableFile file_;
   const MatrixPlan& plan_;
   MemoryAccountant accountant_;
   std::vector<std::unique_ptr<Page>> pages_;
