@@ -53,11 +53,12 @@ std::shared_ptr<const BandTables> TableCache::peek_tables(std::uint64_t band) {
 std::shared_ptr<const BandTables> TableCache::get_tables(std::uint64_t band, std::uint64_t depth,
                                                          BandBuilder& builder) {
   if (auto tables = find_tables(band, depth)) return tables;
-  // Reusing the memory of idle tables is much cheaper than touching new pages.
+  // Reusing the memory of idle tables is much cheaper than touching new pages. Any further
+  // eviction would not lower the peak, and a deep search returns to many bands.
   if (std::uint64_t swept_depth = swept_depth_;
       depth >= swept_depth + (kIdleDepthCount / 3) && depth > kIdleDepthCount &&
       swept_depth_.compare_exchange_strong(swept_depth, depth)) {
-    evict_tables(kUnlimited, depth - kIdleDepthCount);
+    evict_tables(added_bytes_.exchange(0), depth - kIdleDepthCount);
   }
   return add_tables(band, builder);
 }
@@ -83,6 +84,7 @@ std::shared_ptr<const BandTables> TableCache::add_tables(std::uint64_t band, Ban
   // Every depth visits the bands in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
+    added_bytes_ += byte_count + count_unshared_bytes(*tables);
     const auto [lock, entry] = lock_entry(band);
     entry.tables = tables;
     entry.memory = std::move(*memory);

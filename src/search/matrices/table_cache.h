@@ -74,6 +74,7 @@ class TableCache {
   MemoryAccountant accountant_;
   std::vector<std::unique_ptr<Page>> pages_;
   std::atomic<std::uint64_t> swept_depth_ = 0;
+  std::atomic<std::uint64_t> added_bytes_ = 0;  // Since that depth.
   MemoryAccountant::EvictorHandle evictor_;
 };
 
