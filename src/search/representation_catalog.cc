@@ -1,6 +1,5 @@
 #include "search/representation_catalog.h"
 #include <cmath>
-#include <numeric>
 #include <utility>
 #include "base/errors.h"
 #include "base/probe.h"
@@ -143,13 +142,17 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
       choose_matrix_plan(puzzle_, memory->create_limits(stop_token, has_share_ ? 2 : 1)), memory);
 }
 
+// Spilling costs matrices about as much as it costs single positions.
+std::uint64_t RepresentationCatalog::get_table_capacity_bytes() const {
+  return file_system_ == nullptr ? accountant_.get_capacity_bytes() : UINT64_MAX;
+}
+
 bool RepresentationCatalog::expects_matrices(std::uint64_t max_position_count,
                                              std::size_t machine_count,
                                              const std::stop_token& stop_token) {
   const auto memory = std::make_shared<PlanMemory>(*this);
-  const std::shared_ptr<const MatrixPlan> plan =
-      propose_dense_matrix_plan(puzzle_, max_position_count, accountant_.get_capacity_bytes(),
-                                memory->create_limits(stop_token));
+  const std::shared_ptr<const MatrixPlan> plan = propose_dense_matrix_plan(
+      puzzle_, max_position_count, get_table_capacity_bytes(), memory->create_limits(stop_token));
   if (!plan || !can_matrices_use_machines(*plan, machine_count)) return false;
   keep_matrix_plan(plan, memory);
   return true;
@@ -164,16 +167,16 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
                                                         std::uint64_t max_position_count,
                                                         std::size_t machine_count, bool awaits_goal,
                                                         const std::stop_token& stop_token) {
-  if (!can_any_plan_break_even(histogram, max_position_count)) return {};
-  const std::uint64_t position_count = std::reduce(histogram.begin(), histogram.end());
-  const std::uint64_t memory_bytes = accountant_.get_capacity_bytes();
+  const std::uint64_t budget = compute_plan_budget(histogram, max_position_count);
+  if (budget == 0) return {};
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
   if (!plan) {
     const auto memory = std::make_shared<PlanMemory>(*this);
-    plan = propose_matrix_plan(puzzle_, position_count, memory->create_limits(stop_token),
+    plan = propose_matrix_plan(puzzle_, budget, memory->create_limits(stop_token),
                                failed_position_count_);
     if (!plan) {
-      if (!memory->was_refused()) failed_position_count_ = position_count;
+      if (!memory->was_refused() && budget > failed_position_count_)
+        failed_position_count_ = budget;
       return {};
     }
     keep_matrix_plan(plan, memory);
@@ -182,7 +185,7 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
   if (compute_min_memory_bytes(*plan) > member_capacity_bytes_ ||
       (awaits_goal && should_await_goal(*plan, histogram)))
     return {};
-  return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
+  return are_matrices_faster(*plan, histogram, max_position_count, get_table_capacity_bytes())
              ? RepresentationChoice{RepresentationKind::kMatrices, plan->parameters}
              : RepresentationChoice();
 }

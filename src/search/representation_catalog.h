@@ -115,6 +115,7 @@ class RepresentationCatalog {
     std::size_t count = 0;
   };
 
+  [[nodiscard]] std::uint64_t get_table_capacity_bytes() const;
   // Returns true if a search must stay unweighted, so that it can convert to matrices.
   bool expects_matrices(std::uint64_t max_position_count, std::size_t machine_count,
                         const std::stop_token& stop_token);

@@ -15,6 +15,7 @@ namespace {
 
 // journal/matrix-choice.md has the measurements behind these constants.
 constexpr double kMinBreakEvenCount = 30e6;
+constexpr double kDenseBreakEvenFactor = 3;
 // The plan, its loads and each stepper have arrays by band.
 constexpr std::size_t kBytesPerBand = 128;
 // The conversion of two depths and their candidates, in expansions per position of the last depth.
@@ -38,6 +39,22 @@ double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
 double compute_break_even_count(const MatrixPlan& plan) {
   constexpr double kPositionsPerLine = 45;
   return std::max(kMinBreakEvenCount, kPositionsPerLine * plan.estimate_size());
+}
+
+// Returns true if `plan` repays its tables even if the search is very deep, or reaches only a part
+// of its `max_count` positions.
+bool is_dense_plan(const MatrixPlan& plan, double max_count) {
+  return std::min(plan.graph.count_words(), max_count) >=
+         kDenseBreakEvenFactor * compute_break_even_count(plan);
+}
+
+// Returns the size of the last depth if it is large and the search is not past its peak, or else 0.
+// Such a search can go on for hundreds of depths, which its slow growth does not forecast.
+std::uint64_t get_sustained_frontier_size(std::span<const std::uint64_t> histogram) {
+  constexpr std::uint64_t kMinSize = 1 << 17;
+  return histogram.back() >= std::max(kMinSize, std::ranges::max(histogram) / 4 * 3)
+             ? histogram.back()
+             : 0;
 }
 
 // Returns the forecast that a conversion needs if the search can reach `max_count` positions. The
@@ -165,10 +182,20 @@ bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_
          position_count - histogram.back() < std::bit_floor(position_count);
 }
 
-bool can_any_plan_break_even(std::span<const std::uint64_t> histogram,
-                             std::uint64_t max_position_count) {
-  return estimate_saved_expansions(histogram, static_cast<double>(max_position_count)) >=
-         kMinBreakEvenCount;
+std::uint64_t compute_plan_budget(std::span<const std::uint64_t> histogram,
+                                  std::uint64_t max_position_count) {
+  // A larger plan would have too many lines for the forecast, and for the frontier.
+  constexpr double kForecastDivisor = 32;
+  constexpr double kFrontierFactor = 2;
+  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
+  const auto max_count = static_cast<double>(max_position_count);
+  const double saved_count = estimate_saved_expansions(histogram, max_count);
+  double budget = saved_count >= kMinBreakEvenCount ? saved_count / kForecastDivisor : 0;
+  if (max_count - position_count >= kDenseBreakEvenFactor * kMinBreakEvenCount) {
+    budget = std::max(
+        budget, kFrontierFactor * static_cast<double>(get_sustained_frontier_size(histogram)));
+  }
+  return static_cast<std::uint64_t>(std::min(budget, position_count));
 }
 
 std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
@@ -177,9 +204,8 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t failed_position_count) {
   // A node costs as much as a few positions.
   constexpr std::uint64_t kPositionsPerNode = 16;
-  // An earlier call has already failed with the full limits.
-  if (failed_position_count / kPositionsPerNode >= limits.node_count) return nullptr;
   limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
+  if (failed_position_count / kPositionsPerNode >= limits.node_count) return nullptr;
   try {
     return choose_matrix_plan(puzzle, limits, /*is_optional=*/true);
   } catch (const RepresentationError&) {
@@ -193,14 +219,11 @@ std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle
                                                             const MatrixPlanLimits& limits) {
   // The plan can cost as much as this many positions.
   constexpr std::uint64_t kPlanPositionCount = 1 << 21;
-  constexpr double kMinBreakEvenFactor = 3;
   const auto max_count = static_cast<double>(max_position_count);
-  if (max_count < kMinBreakEvenFactor * kMinBreakEvenCount) return nullptr;
+  if (max_count < kDenseBreakEvenFactor * kMinBreakEvenCount) return nullptr;
   const auto plan = propose_matrix_plan(puzzle, kPlanPositionCount, limits, 0);
-  const bool is_dense = plan && can_cache_tables(*plan, memory_bytes) &&
-                        std::min(plan->graph.count_words(), max_count) >=
-                            kMinBreakEvenFactor * compute_break_even_count(*plan);
-  return is_dense ? plan : nullptr;
+  return plan && can_cache_tables(*plan, memory_bytes) && is_dense_plan(*plan, max_count) ? plan
+                                                                                          : nullptr;
 }
 
 std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan) {
@@ -243,8 +266,16 @@ bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> 
                          std::uint64_t max_position_count, std::uint64_t memory_bytes) {
   const double max_count =
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
+  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
+  // Narrower depths leave most visits of a band nearly empty.
+  constexpr double kMaxLinesPerFrontierPosition = 64;
+  const bool is_dense_and_wide =
+      is_dense_plan(plan, max_count - position_count) &&
+      kMaxLinesPerFrontierPosition * static_cast<double>(get_sustained_frontier_size(histogram)) >=
+          plan.estimate_size();
   return can_cache_tables(plan, memory_bytes) &&
-         estimate_saved_expansions(histogram, max_count) >= compute_required_count(plan, max_count);
+         (is_dense_and_wide || estimate_saved_expansions(histogram, max_count) >=
+                                   compute_required_count(plan, max_count));
 }
 
 }  // namespace neroli

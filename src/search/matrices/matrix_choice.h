@@ -21,11 +21,12 @@ std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
 // describe its complete depths.
 bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count);
 
-// Returns false if are_matrices_faster is false for every plan, so that none needs to be built.
-bool can_any_plan_break_even(std::span<const std::uint64_t> histogram,
-                             std::uint64_t max_position_count);
+// Returns the `position_count` for propose_matrix_plan: at most that of `histogram`, and 0 if
+// are_matrices_faster is false for every plan.
+std::uint64_t compute_plan_budget(std::span<const std::uint64_t> histogram,
+                                  std::uint64_t max_position_count);
 
-// Returns nullptr if a plan would cost too much for a search that has found `position_count`
+// Returns nullptr if a plan would cost too much beside the search of `position_count`
 // positions. `failed_position_count` is that of an earlier call that returned nullptr, or 0.
 std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,

@@ -13,10 +13,26 @@ namespace neroli {
 namespace {
 
 TEST(MatrixChoiceTest, NoPlanBreaksEvenWithANarrowFrontierOrALowPositionLimit) {
-  EXPECT_FALSE(can_any_plan_break_even(std::vector<std::uint64_t>(10'000, 20'000), UINT64_MAX));
+  EXPECT_EQ(compute_plan_budget(std::vector<std::uint64_t>(10'000, 20'000), UINT64_MAX), 0);
   const std::vector<std::uint64_t> growing_histogram{1, 1000, 1'000'000};
-  EXPECT_TRUE(can_any_plan_break_even(growing_histogram, UINT64_MAX));
-  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 50'000'000));
+  EXPECT_EQ(compute_plan_budget(growing_histogram, UINT64_MAX), 1'001'001);
+  EXPECT_EQ(compute_plan_budget(growing_histogram, 50'000'000), 0);
+}
+
+TEST(MatrixChoiceTest, AWideFrontierConvertsADensePlanWithoutGrowthUntilItShrinks) {
+  constexpr std::uint64_t kMemoryBytes = 1U << 30;
+  const auto is_faster = [](const std::string& name, const std::vector<std::uint64_t>& histogram) {
+    const Puzzle puzzle =
+        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    const auto plan = propose_matrix_plan(puzzle, compute_plan_budget(histogram, UINT64_MAX),
+                                          get_matrix_plan_limits(kMemoryBytes));
+    return plan && are_matrices_faster(*plan, histogram, UINT64_MAX, kMemoryBytes);
+  };
+  std::vector<std::uint64_t> histogram(200, 3'000'000);
+  EXPECT_TRUE(is_faster("sliding-step-40g", histogram));
+  EXPECT_FALSE(is_faster("sliding-piece-2g", histogram)) << "a thin plan";
+  histogram.push_back(2'000'000);
+  EXPECT_FALSE(is_faster("sliding-step-40g", histogram));
 }
 
 TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
