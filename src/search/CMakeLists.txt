@@ -1,4 +1,5 @@
-neroli_add_module(search DEPENDS neroli_puzzle hwy::hwy protobuf::libprotobuf-lite)
+neroli_add_module(search DEPENDS neroli_puzzle hwy::hwy protobuf::libprotobuf-lite
+                  TEST_DEPENDS neroli_simulation)
 
 # No fuzzer runs a move generator, and its vector targets would take half of that build.
 if(NEROLI_BUILD_FUZZERS)

@@ -109,13 +109,10 @@ foreach(scenario IN ITEMS kill-all reboot-all rolling-restart)
   add_large_scenario(${scenario} sliding-step-2g auto --memory 512 1024 768)
 endforeach()
 add_large_scenario(convert-worker sliding-step-2g auto --memory 512)
-# Expected failure: with 256 MiB, the search never converts. The other violation follows from that.
 neroli_add_python_test(faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1
                        --workload sliding-step-2g --timeout 600 --memory 256 --runs 1)
-set_tests_properties(
-  faults_large_convert-worker_256_mib
-  PROPERTIES LABELS ci_faults PROCESSORS 4 COST 100 PASS_REGULAR_EXPRESSION
-             " 2 violations.*no final reads.*no log line matches pattern='job [0-9a-f]+: converting'")
+set_tests_properties(faults_large_convert-worker_256_mib PROPERTIES LABELS ci_faults PROCESSORS 4
+                                                                    COST 100)
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
