@@ -53,13 +53,13 @@ TEST(ConversionShareTest, SlowlyGrowingDesignsConvertBeforeTheirWideDepths) {
   EXPECT_LT(compute_conversion_share("greyhound-bus"), 0.001);
   EXPECT_LT(compute_conversion_share("sliding-piece-2g"), 0.015);
   EXPECT_LT(compute_conversion_share("sliding-step-40g"), 0.002);
-  EXPECT_LT(compute_conversion_share("sliding-step-2g"), 0.003);
+  EXPECT_LT(compute_conversion_share("sliding-step-2g"), 0.005);
   EXPECT_LT(compute_conversion_share("distinct-mixed"), 0.2);
 }
 
 TEST(ConversionShareTest, SmallSparseAndMostlyUnreachableDesignsKeepPositions) {
-  for (const std::string name :
-       {"small-axes", "sliding-slide-30m", "sliding-skewed", "untuned-sliding-wide-key"}) {
+  for (const std::string name : {"small-axes", "sliding-slide-30m", "sliding-skewed",
+                                 "untuned-sliding-7x6", "untuned-sliding-wide-key"}) {
     EXPECT_EQ(compute_conversion_share(name), 1) << name;
   }
 }

@@ -51,7 +51,7 @@ bool is_dense_plan(const MatrixPlan& plan, double max_count) {
 // Returns the size of the last depth if it is large and the search is not past its peak, or else 0.
 // Such a search can go on for hundreds of depths, which its slow growth does not forecast.
 std::uint64_t get_sustained_frontier_size(std::span<const std::uint64_t> histogram) {
-  constexpr std::uint64_t kMinSize = 1 << 17;
+  constexpr std::uint64_t kMinSize = 1 << 22;
   return histogram.back() >= std::max(kMinSize, std::ranges::max(histogram) / 4 * 3)
              ? histogram.back()
              : 0;
@@ -64,7 +64,12 @@ double compute_required_count(const MatrixPlan& plan, double max_count) {
   constexpr double kMinShare = 1.0 / 8;
   // Below this forecast, a later conversion takes only seconds of one thread.
   constexpr double kMinReducedCount = 300e6;
+  // A dense plan risks less.
+  constexpr double kDenseShare = 1.0 / 12;
+  constexpr double kMinDenseCount = 50e6;
   const double count = compute_break_even_count(plan);
+  if (is_dense_plan(plan, max_count))
+    return std::min(count, std::max(kMinDenseCount, count * kDenseShare));
   return std::min(count,
                   std::max(kMinReducedCount, count * std::max(count / max_count, kMinShare)));
 }
@@ -186,14 +191,12 @@ std::uint64_t compute_plan_budget(std::span<const std::uint64_t> histogram,
                                   std::uint64_t max_position_count) {
   // A larger plan would have too many lines for the forecast, and for the frontier.
   constexpr double kForecastDivisor = 32;
-  constexpr double kFrontierFactor = 2;
   const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
   const auto max_count = static_cast<double>(max_position_count);
   const double saved_count = estimate_saved_expansions(histogram, max_count);
   double budget = saved_count >= kMinBreakEvenCount ? saved_count / kForecastDivisor : 0;
   if (max_count - position_count >= kDenseBreakEvenFactor * kMinBreakEvenCount) {
-    budget = std::max(
-        budget, kFrontierFactor * static_cast<double>(get_sustained_frontier_size(histogram)));
+    budget = std::max(budget, static_cast<double>(get_sustained_frontier_size(histogram)));
   }
   return static_cast<std::uint64_t>(std::min(budget, position_count));
 }
@@ -268,7 +271,7 @@ bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> 
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
   const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
   // Narrower depths leave most visits of a band nearly empty.
-  constexpr double kMaxLinesPerFrontierPosition = 64;
+  constexpr double kMaxLinesPerFrontierPosition = 8;
   const bool is_dense_and_wide =
       is_dense_plan(plan, max_count - position_count) &&
       kMaxLinesPerFrontierPosition * static_cast<double>(get_sustained_frontier_size(histogram)) >=

@@ -28,10 +28,12 @@ TEST(MatrixChoiceTest, AWideFrontierConvertsADensePlanWithoutGrowthUntilItShrink
                                           get_matrix_plan_limits(kMemoryBytes));
     return plan && are_matrices_faster(*plan, histogram, UINT64_MAX, kMemoryBytes);
   };
-  std::vector<std::uint64_t> histogram(200, 3'000'000);
+  std::vector<std::uint64_t> histogram(200, 12'000'000);
   EXPECT_TRUE(is_faster("sliding-step-40g", histogram));
-  EXPECT_FALSE(is_faster("sliding-piece-2g", histogram)) << "a thin plan";
-  histogram.push_back(2'000'000);
+  EXPECT_FALSE(is_faster("sliding-step-40g", std::vector<std::uint64_t>(200, 5'000'000)));
+  EXPECT_FALSE(is_faster("sliding-piece-2g", std::vector<std::uint64_t>(40, 5'000'000)))
+      << "a thin plan";
+  histogram.front() = 20'000'000;
   EXPECT_FALSE(is_faster("sliding-step-40g", histogram));
 }
 

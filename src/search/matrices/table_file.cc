@@ -91,7 +91,7 @@ TableFile::Location TableFile::write_tables(const BandTables& tables) {
     File& file = get_file();
     std::string bytes;
     visit_members(tables, TableEncoder{bytes});
-    if ((size_ += bytes.size()) > max_size_) return {};
+    if (size_.fetch_add(bytes.size()) + bytes.size() > max_size_) return {};
     return {file.append_bytes(bytes), static_cast<std::uint32_t>(bytes.size()),
             compute_crc32c(bytes)};
   } catch (const std::runtime_error& error) {
