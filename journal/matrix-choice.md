@@ -62,3 +62,41 @@ context switches. Without that, it takes 0.36 s, and 0.39 s with the plan.
 `auto` keeps positions for `sliding-step-2g` there, because the rule on caching tables compares all tables with one node's
 memory. Dividing them by the machine count makes it convert. In one run each on a loaded machine, both took 28 s. Matrices
 used 82 instead of 94 s of CPU, but spilled 6.1 instead of 0.2 GB, so the rule stays.
+
+[Spilled tables](table-spill.md) have since removed that rule.
+
+## Slow growth
+
+After bands and packed rows, 54 designs were forced into matrices on one core, and 15 of them into positions, which take about
+37 ns each. Matrices cost 3 ns per position, and 0.2 to 3 µs per line, more in a deeper search. So 45 positions per line
+still hold. Of the designs with at least 135 legal positions per line, all but one gain. The lines of bands matter only far above
+that density. Rules were replayed on the histograms, with 1.2 µs per position of the frontier for the conversion. The figures are
+those modeled times over the better representation's, and the same designs chose the constants.
+
+| rule for such a dense plan | `sliding-step-2g` | `greyhound-bus` | `untuned-sliding-7x6` | `untuned-sliding-wide-key` |
+| --- | --: | --: | --: | --: |
+| As for any other | 1.31 | 1.41 | 1.15 | 1.00 |
+| No forecast, once a depth has one position per 64 lines | 1.07 | 1.05 | 1.20 | 2.9, measured |
+| **A forecast of a twelfth of the break-even, and 50 million; or one position per 8 lines** | 1.07 | 1.03 | 1.15 | 1.00 |
+
+The wrong guess was that density alone is safe: the last design reaches 2% of its placements, in 430 depths. The width rule is
+for searches of about 700 depths or more, whose forecast never exceeds the conversion's cost. Only a synthetic histogram tests it.
+The margin of 50 million is thin: `untuned-sliding-7x6`, which a late conversion would slow down twice, forecasts 47.
+
+Two designs stay at 1.4: `untuned-sliding-8x11` never converts, and Climb 15 does. Climb 15 grows like `sliding-piece-2g`, which
+gains, but reaches 37% of its placements instead of 68%.
+
+**Plans.** `untuned-sliding-10x9` took more memory than in 0.4.0, which refused its 90 cells at once: it built a graph of 722,000 nodes
+only to reject it. A plan's budget now follows the forecast too: 80 MiB instead of 131, against 73. The paths of a nearly empty board took 3.3 s, in a search
+of 0.5 s, so they have a budget as well.
+
+## Why Climb 15 is no faster
+
+It has 5 million visits of 32,000 bands, of about 15 µs each, and of 7 µs in the last depths, with 8 positions. Even the wide
+depths fill 0.3% of a matrix, so a word holds about one position, and vectors gain nothing. No function has more than 17%.
+
+| attempt, in simultaneous runs on one core | gain |
+| --- | --- |
+| Prefetching all tables of a band before its visit, since 45% of `pick_lines` waits for them | 1.5%; not kept |
+| Huge pages for the whole heap | 4 to 7%; not kept, as it needs an environment variable |
+| Evicting only as many idle tables as new ones need | Kept. 12,000 of 44,000 builds had been repeats in the last depths. |

@@ -12,7 +12,7 @@ Each of these has its original limits. The simulated ones fail as soon as the be
 | `ReplayTest.WipesThatInterruptEveryReplayDoNotRestartTheSearch` | Under 40% repeated, no restart | 71% repeated, one restart at depth 0 |
 | `ReplayTest.FullDisksCostOnlyTheWorkOfTheirNodes` | No checkpoint is confirmed | 5 are: `schedule_snapshot` ignores failed copies |
 | `PlannedStopTest.MemberStopsSoonWhileTheDiskOfTheDriverHangs` | 15 s | 31 s, within the documented 60 s |
-| `faults_large_convert-worker_256_mib` | The search converts to matrices | It keeps positions |
+| `faults_large_convert-worker_256_mib` | The search converts to matrices | It kept positions, until [tables could spill](../table-spill.md) |
 
 The third replaces the overlap of SIGTERM and other faults in `random`, which depends on timing.
 On real processes, a member stops within that limit during six kinds of fault of the driver, but not always

@@ -1,6 +1,6 @@
 # Wipes in turn on overloaded cores, and matrices at 64 MiB
 
-Both are open. The tester was a model.
+The first is open, and [spilled tables](../table-spill.md) address the second. The tester was a model.
 
 ## `wipe-in-turn` restarts at depth 0
 

@@ -209,6 +209,11 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
   constexpr std::uint64_t kPositionsPerNode = 16;
   limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
   if (failed_position_count / kPositionsPerNode >= limits.node_count) return nullptr;
+  // The paths of a nearly empty board take seconds. Crowded ones have a few thousand.
+  constexpr std::uint64_t kPositionsPerMove = 64;
+  constexpr std::uint64_t kMinMoveCount = 16'000;
+  limits.move_count =
+      std::min(limits.move_count, std::max(kMinMoveCount, position_count / kPositionsPerMove));
   try {
     return choose_matrix_plan(puzzle, limits, /*is_optional=*/true);
   } catch (const RepresentationError&) {

@@ -48,6 +48,15 @@ TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
             nullptr);
 }
 
+TEST(MatrixChoiceTest, ListsManyMovesOnlyForALargeSearch) {
+  const Puzzle puzzle =
+      parse_toml_puzzle("metric = 'piece'\nstart = ['A....', '.....', '.....', '.....', '...B.']")
+          .puzzle;
+  const MatrixPlanLimits limits = get_matrix_plan_limits(1U << 30);
+  EXPECT_EQ(propose_matrix_plan(puzzle, 1U << 17, limits), nullptr);
+  EXPECT_NE(propose_matrix_plan(puzzle, 1U << 24, limits), nullptr);
+}
+
 TEST(MatrixChoiceTest, CutsNumberedTilesAcrossTheirShortSide) {
   const auto reads_by_column = [](const std::string& rows) {
     const Puzzle puzzle = parse_toml_puzzle("distinct = true\nstart = " + rows).puzzle;
