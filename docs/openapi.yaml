@@ -364,6 +364,59 @@ paths:
               schema: {$ref: "#/components/schemas/Recovery"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+  /v1/generate:
+    post:
+      summary: Run one attempt of `neroli generate --config`
+      description: >-
+        A few seconds of one core search for cards. The reply depends only on the body, and nothing
+        is stored. The bodies can change with each release, so a node answers another `version`
+        with 503.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It has `design`, `max_positions` and `max_work`, or all the fields of a lot.
+              required: [version, seed]
+              properties:
+                version: {type: string}
+                seed: {type: number, description: An unsigned 64-bit integer.}
+                design: {type: string, description: A puzzle in canonical form.}
+                max_positions: {type: integer}
+                max_work: {type: integer}
+                board_size: {type: integer}
+                min_walls: {type: integer}
+                max_walls: {type: integer}
+                max_cars: {type: integer}
+                max_trucks: {type: integer}
+                min_moves: {type: integer}
+                target_moves: {type: integer}
+      responses:
+        "200":
+          description: The cards that it has found, which can be none.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [cards]
+                properties:
+                  cards:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [puzzle, optimal_moves, component_id]
+                      properties:
+                        puzzle: {type: string, description: In canonical form.}
+                        optimal_moves: {type: integer}
+                        component_id: {type: string, description: 16 hexadecimal digits.}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
   /healthz:
     get:
       summary: Tell whether this node can serve requests
@@ -913,6 +966,7 @@ components:
         coordinator_id: {type: integer, nullable: true}
         is_healthy: {type: boolean}
         version: {type: string}
+        thread_count: {type: integer, description: The `--threads` of this node.}
         wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
         awaited_node_ids:
           type: array

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "api/generation_route.h"
 #include "api/job_routes.h"
 #include "api/request_parser.h"
 #include "web/assets.h"
@@ -77,6 +78,12 @@ class Router final : public HttpHandler {
         reply_budget_(context_.memory_accountant, context_.clock, context_.bulk_executor),
         routes_(list_job_routes()),
         startup_deadline_(context_.clock.get_time() + kStartupPeriod) {
+    routes_.push_back(
+        {.method = "POST",
+         .path = kGenerationPath,
+         .serve = std::bind_front(&GenerationRoute::serve_attempt, &context_.generation_route),
+         .max_body_size = kMaxPuzzleBytes,
+         .needs_majority = false});
     add_status_route("/v1/cluster", &RouterHost::create_cluster_response);
     add_status_route("/metrics", &RouterHost::create_metrics_response);
   }

@@ -9,6 +9,8 @@
 
 namespace neroli {
 
+class GenerationRoute;
+
 // What the router needs from its node, other than jobs. It is called on the event thread.
 class RouterHost {
  public:
@@ -28,6 +30,7 @@ struct RouterContext {
   Executor& executor;
   Executor& bulk_executor;  // Separate, so that requests for one job do not wait for batches.
   MemoryAccountant memory_accountant;
+  GenerationRoute& generation_route;
 };
 
 // Returns the handler that serves the routes of docs/openapi.yaml and the page.

@@ -1,6 +1,6 @@
 neroli_add_module(cli DEPENDS neroli_client neroli_node neroli_puzzle neroli_reference
                   neroli_render CLI11::CLI11)
-set_source_files_properties(commands/command_line.cc PROPERTIES COMPILE_DEFINITIONS
+set_source_files_properties(cluster_attempts.cc commands/command_line.cc PROPERTIES COMPILE_DEFINITIONS
                                                        NEROLI_VERSION="${PROJECT_VERSION}")
 
 add_executable(neroli commands/main.cc)

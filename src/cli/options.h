@@ -34,9 +34,16 @@ struct ClusterOptions {
 
 // The options of `neroli generate`.
 struct GenerateOptions {
-  std::size_t puzzle_count = 10;
-  std::uint64_t min_moves = 0;  // 0: the default.
-  std::uint64_t max_moves = 0;  // 0: the default.
+  std::string pieces_path;
+  std::vector<std::string> excluded_paths;
+  std::vector<std::uint64_t> move_counts;
+  std::size_t min_wall_count = 0;
+  std::size_t max_wall_count = 0;
+  std::size_t max_car_count = kMaxPieceCount;
+  std::size_t max_truck_count = kMaxPieceCount;
+  std::size_t puzzle_count = 0;  // 0: the default.
+  std::uint64_t min_moves = 0;   // 0: the default.
+  std::uint64_t max_moves = 0;   // 0: the default.
   std::uint64_t seed = 0;
   std::optional<std::chrono::seconds> duration;
 };

@@ -139,6 +139,10 @@ void FailoverClient::switch_node() {
   endpoint_index_ = (endpoint_index_ + 1) % access_.endpoints.size();
 }
 
+void FailoverClient::select_node(const NetworkAddress& address) {
+  while (access_.endpoints[endpoint_index_].address != address) switch_node();
+}
+
 void FailoverClient::extend_retry_timeout(milliseconds retry_timeout) {
   access_.retry_timeout = std::max(access_.retry_timeout, retry_timeout);
 }

@@ -61,6 +61,8 @@ class FailoverClient {
 
   // Makes the next request go to another node.
   void switch_node();
+  // Makes it go to the node at `address`. Precondition: an endpoint has that address.
+  void select_node(const NetworkAddress& address);
 
   [[nodiscard]] std::chrono::milliseconds get_retry_timeout() const {
     return access_.retry_timeout;

@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <optional>
 
+#include "api/generation_route.h"
 #include "api/request_parser.h"
 #include "api/router.h"
 #include "base/errors.h"
@@ -99,6 +100,8 @@ struct NodeServer::Parts final : RouterHost {
             io_context, create_http_options(node.get_options(), node.get_memory_accountant()))),
         api_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-api"),
         bulk_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-bulk"),
+        generation_executor(io_context, node.get_options().thread_count, ThreadPriority::kLow,
+                            "neroli-generate"),
         tokens(read_all_tokens(node.get_options().config)),
         secret(read_peer_secret(node.get_options().config)) {
     if (http_server->get_certificate_expiry()) {
@@ -180,6 +183,8 @@ struct NodeServer::Parts final : RouterHost {
   std::unique_ptr<HttpServer> http_server;
   ThreadPool api_executor;
   ThreadPool bulk_executor;
+  ThreadPool generation_executor;
+  GenerationRoute generation_route{generation_executor, NEROLI_VERSION};
   ClusterConfig credential_config = node.get_options().config;  // Only its paths are used.
   ApiTokens tokens;
   std::string secret;
@@ -203,9 +208,9 @@ void NodeServer::run_in_foreground() {
   node.start_protocols();
   if (!stop_signals) stop_signals.emplace(parts_->io_context, node);
   handle_each_signal(parts_->reload_signal.signals, [this] { parts_->reload_credentials(); });
-  parts_->router =
-      create_router({*parts_, node.get_job_service(), node.get_clock(), parts_->api_executor,
-                     parts_->bulk_executor, node.get_memory_accountant()});
+  parts_->router = create_router({*parts_, node.get_job_service(), node.get_clock(),
+                                  parts_->api_executor, parts_->bulk_executor,
+                                  node.get_memory_accountant(), parts_->generation_route});
   parts_->http_server->start_serving(*parts_->router);
   parts_->io_context.run();
   spdlog::info("node {} stops", parts_->node.get_options().node_id);

@@ -187,6 +187,7 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"coordinator_id", status.coordinator_id ? Json(*status.coordinator_id) : Json()},
             {"is_healthy", find_health_fault(node, http_server) == nullptr},
             {"version", NEROLI_VERSION},
+            {"thread_count", options.thread_count},
             {"wire_protocol_version", kProtocolVersion},
             {"nodes", std::move(nodes)},
             {"awaited_node_ids", status.awaited_ids},

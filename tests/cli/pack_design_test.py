@@ -11,7 +11,6 @@ from support import (
     HUARONG_DAO,
     LARGE_PUZZLE,
     REPOSITORY,
-    WORKLOADS,
     CommandTest,
     run_tests,
     wait_until,
@@ -106,41 +105,6 @@ class PackDesignTest(CommandTest):
         self.assertEqual(small["estimated_positions"], 25955)
         self.assertAlmostEqual(large["estimated_positions"] / 38.8e9, 1.7, delta=0.3)
         self.assertIn("at most about 26,000", self.run_neroli("check", HUARONG_DAO).stdout)
-
-    def generate_pack(self, *arguments):
-        range_options = ("--count", 6, "--min-moves", 8, "--max-moves", 16)
-        return self.run_neroli("generate", *range_options, *arguments).stdout
-
-    def test_generates_minimal_distinct_lots_that_depend_only_on_the_seed(self):
-        for board_size in (5, 6):
-            size_option = ("--board-size", board_size)
-            pack = self.generate_pack(*size_option, "--seed", 1, "--threads", 1)
-            self.assertEqual(pack, self.generate_pack(*size_option, "--seed", 1, "--threads", 4))
-            self.assertNotEqual(pack, self.generate_pack(*size_option, "--seed", 2, "--threads", 4))
-            rows = self.solve_to_rows(self.write_file("pack.txt", pack), "--analyze")
-            stated_moves = [row["moves"] for row in csv.DictReader(io.StringIO(pack))]
-            self.assertEqual([row["optimal_moves"] for row in rows], stated_moves)
-            self.assertLessEqual(set(map(int, stated_moves)), set(range(8, 17)))
-            self.assertEqual(len({row["component_id"] for row in rows}), 6)
-            self.assertEqual({row["removable_pieces"] for row in rows}, {""})
-
-    def test_generate_reports_an_impossible_request(self):
-        for arguments, status, message in [
-            (("--min-moves", 9, "--max-moves", 8), 2, "exceeds --max-moves"),
-            (("--board-size", 3), 2, "is not from 4 to 9"),
-            (("--from", WORKLOADS / "small-no-goal.toml"), 2, "has no goal"),
-            (("--board-size", 4, "--min-moves", 99, "--max-seconds", 1), 1, "only 0 of 10"),
-        ]:
-            process = self.run_neroli("generate", *arguments, "--threads=2", expected_status=status)
-            self.assertIn(message, process.stderr)
-
-    def test_generates_longer_variants(self):
-        design = self.write_file("design.txt", "CCoooooooBooAAoBoooooooooooooooooooo")
-        limits = ("--count", 3, "--max-moves", 12, "--max-seconds", 500, "--threads", 2)
-        variants = self.run_neroli("generate", "--from", design, *limits).stdout
-        rows = self.solve_to_rows(self.write_file("variants.json", variants), "--analyze")
-        self.assertEqual([row["optimal_moves"] for row in rows], ["12"] * 3)
-        self.assertEqual({row["duplicate_of"] for row in rows}, {""})
 
     def test_documented_lookup_follows_the_hints_to_a_goal(self):
         paths = (self.write_file("lots.csv", LOTS), HUARONG_DAO)

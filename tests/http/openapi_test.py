@@ -261,6 +261,28 @@ class OpenApiTest(ClusterTestCase):
         for node_ids in ([], [3], [-1], ["1"], [2**32], [1, 2], 1):
             self.call_api("POST", "/v1/cluster/recover", 400, {"without": node_ids})
 
+    def test_generation_attempt_depends_only_on_its_body(self):
+        body = {"version": self.call_api("GET", "/v1/cluster", 200)["version"], "seed": 1}
+        body |= {"board_size": 5, "min_walls": 1, "max_walls": 1, "max_cars": 9, "max_trucks": 2}
+        body |= {"min_moves": 5, "target_moves": 5}
+        reply = self.call_api("POST", "/v1/generate", 200, body)
+        self.assertEqual([card["optimal_moves"] for card in reply["cards"]], [5])
+        self.assertEqual(self.call_api("POST", "/v1/generate", 200, body, node=1), reply)
+        self.call_api("POST", "/v1/generate", 503, body | {"version": "0.0.1"})
+        for change in (
+            {"board_size": 10},
+            {"min_walls": 21, "max_walls": 21},
+            {"max_walls": 0},
+            {"max_cars": 0},
+            {"min_moves": 0},
+            {"target_moves": 4},
+            {"seed": -1},
+            {"design": "AA", "max_positions": 1},
+        ):
+            self.call_api("POST", "/v1/generate", 400, body | change)
+        for text in ("", "{", "[]", "[" * 100_000):
+            self.call_api("POST", "/v1/generate", 400, text)
+
     def test_minority_accepts_nothing(self):
         self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)
         for process in self.processes[1:]:

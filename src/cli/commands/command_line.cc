@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <limits>
+#include <ranges>
 
 #include "base/errors.h"
 #include "cli/quantities.h"
@@ -59,6 +60,8 @@ std::string check_not_empty(const std::string& text) {
 std::string check_utf8(const std::string& text) {
   return text == replace_invalid_utf8(text) ? "" : "the value is not UTF-8";
 }
+
+constexpr std::uint64_t kMaxGenerateValue = 100'000;
 
 class CommandLineParser {
  public:
@@ -251,33 +254,83 @@ class CommandLineParser {
   }
 
   void add_generate_command() {
-    constexpr std::uint64_t kMaxValue = 100'000;
     GenerateOptions& generate = options_.generate;
     CLI::App& app = add_command(app_, "generate", run_generate,
-                                "Print a pack of parking lots, or longer variants of a design");
-    CLI::Option* from = app.add_option("--from", options_.path, "Mutate this design")
+                                "Print a pack of parking lots or trays, or variants of a design");
+    CLI::Option* from = app.add_option("--from", options_.path, "Print longer variants of a design")
                             ->type_name("FILE")
                             ->check(check_not_empty);
-    add_count_option(app, "--count", generate.puzzle_count, 1, kMaxValue,
-                     "The number of puzzles (default: 10)");
-    add_count_option(app, "--min-moves", generate.min_moves, 1, kMaxValue,
-                     "The least move count (default for lots: a third of --max-moves)");
-    add_count_option(app, "--max-moves", generate.max_moves, 1, kMaxValue,
-                     "The greatest move count (default for lots: 30)");
+    CLI::Option* pieces =
+        app.add_option("--pieces", generate.pieces_path,
+                       "Print cards with the tray, the goal and some of the pieces of a design")
+            ->type_name("FILE")
+            ->check(check_not_empty)
+            ->excludes(from);
+    add_generate_counts(app);
+    add_lot_options(app);
+    for (const char* name : {"--walls", "--cars", "--trucks"}) {
+      app.get_option(name)->excludes(from, pieces);
+    }
+    app.add_option("--exclude", generate.excluded_paths, "Packs whose components must not recur")
+        ->type_name("FILE")
+        ->check(check_not_empty);
     add_count_option(app, "--seed", generate.seed, 0, std::numeric_limits<std::int64_t>::max(),
-                     "The same seed gives the same lots (default: 0)");
+                     "The same seed gives the same pack (default: 0)");
     add_parsed_option(app, "--max-seconds", "N",
                       "Stop then, and print what was found (default with --from: 10)",
                       [&generate](const std::string& text) {
-                        generate.duration.emplace(parse_count(text, 1, kMaxValue));
+                        generate.duration.emplace(parse_count(text, 1, kMaxGenerateValue));
                       });
     add_count_option(app, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
-                     "Search threads (default: all cores)");
+                     "Search threads (default: all cores, or all of the cluster's nodes)");
+    from->excludes(add_connection_options(app), app.get_option("--moves"));
     add_read_options(app);
     app.get_option("--board-size")->description("The side of the lots (default: 6)");
-    for (const char* name : {"--format", "--metric", "--kind", "--target"}) {
-      app.get_option(name)->needs(from);
-    }
+    app.parse_complete_callback([&app, from, pieces] {
+      for (const char* name : {"--format", "--metric", "--kind", "--target"}) {
+        if (app.count(name) > 0 && from->empty() && pieces->empty())
+          throw CLI::RequiresError(name, "--from or --pieces");
+      }
+    });
+  }
+
+  void add_generate_counts(CLI::App& app) {
+    GenerateOptions& generate = options_.generate;
+    add_count_option(app, "--count", generate.puzzle_count, 1, kMaxGenerateValue,
+                     "The number of puzzles (default: 10)");
+    CLI::Option* min_moves =
+        add_count_option(app, "--min-moves", generate.min_moves, 1, kMaxGenerateValue,
+                         "The least move count (default for lots: a third of --max-moves)");
+    CLI::Option* max_moves =
+        add_count_option(app, "--max-moves", generate.max_moves, 1, kMaxGenerateValue,
+                         "The greatest move count (default for lots: 30)");
+    const auto store_move_counts = [&generate](const std::string& text) {
+      for (const auto item : std::views::split(text, ',')) {
+        generate.move_counts.push_back(
+            parse_count(std::string(item.begin(), item.end()), 1, kMaxGenerateValue));
+      }
+    };
+    add_parsed_option(app, "--moves", "N,N,...", "One card for each of these move counts",
+                      store_move_counts)
+        ->check(check_not_empty)
+        ->excludes(min_moves, max_moves);
+  }
+
+  void add_lot_options(CLI::App& app) {
+    GenerateOptions& generate = options_.generate;
+    const auto store_wall_counts = [&generate](std::string_view text) {
+      const std::size_t offset = text.find('-', 1);
+      generate.min_wall_count = parse_count(text.substr(0, offset), 0, kMaxPieceCount);
+      generate.max_wall_count = offset == std::string_view::npos
+                                    ? generate.min_wall_count
+                                    : parse_count(text.substr(offset + 1), 0, kMaxPieceCount);
+    };
+    add_parsed_option(app, "--walls", "A-B", "The walls of a lot: a range or a number (default: 0)",
+                      store_wall_counts);
+    add_count_option(app, "--cars", generate.max_car_count, 1, kMaxPieceCount,
+                     "The most vehicles of 2 cells in a lot, the target included");
+    add_count_option(app, "--trucks", generate.max_truck_count, 0, kMaxPieceCount,
+                     "The most vehicles of 3 cells in a lot");
   }
 
   void add_hints_command() {

@@ -3,11 +3,16 @@
 #include <atomic>
 #include <chrono>
 #include <future>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/parallel.h"
+#include "cli/cluster_access.h"
+#include "cli/cluster_attempts.h"
 #include "cli/commands/commands.h"
 #include "cli/terminal.h"
+#include "design/analysis/component_hasher.h"
 #include "design/generation/generator.h"
 #include "node/machine_limits.h"
 #include "puzzle/formats/native_format.h"
@@ -20,19 +25,18 @@ using std::chrono::seconds;
 using std::chrono::steady_clock;
 
 constexpr seconds kDefaultVariantDuration{10};
-// Without --max-seconds, a range of move counts that yields no lot for this long is impossible.
-constexpr seconds kLotTimeout{60};
-constexpr int kDefaultLotSize = 6;
+// Without --max-seconds, a request that yields no new card for this long counts as impossible.
+constexpr seconds kCardTimeout{60};
+constexpr std::size_t kDefaultCardCount = 10;
 constexpr std::uint64_t kDefaultMaxMoves = 30;
 
-using Generator = std::function<std::vector<GeneratedPuzzle>(const GeneratorOptions&)>;
+using Generator = std::function<Cards(const GeneratorOptions&)>;
 
-// Runs `generate` with a progress line, for `duration`, or else until kLotTimeout expires.
-std::vector<GeneratedPuzzle> run_generator(GeneratorOptions settings,
-                                           std::optional<seconds> duration,
-                                           const Generator& generate) {
+// Runs `generate` with a progress line, for `duration`, or else until kCardTimeout expires.
+Cards run_generator(GeneratorOptions settings, std::optional<seconds> duration,
+                    const Generator& generate) {
   const steady_clock::time_point start_time = steady_clock::now();
-  std::atomic<steady_clock::time_point> deadline = start_time + duration.value_or(kLotTimeout);
+  std::atomic<steady_clock::time_point> deadline = start_time + duration.value_or(kCardTimeout);
   std::atomic<std::size_t> found_count = 0;
   std::atomic<std::uint64_t> max_moves = 0;
   std::stop_source stop_source;
@@ -40,7 +44,7 @@ std::vector<GeneratedPuzzle> run_generator(GeneratorOptions settings,
   settings.on_puzzle = [&](const GeneratedPuzzle& found) {
     found_count = std::min(found_count + 1, settings.puzzle_count);
     max_moves = std::max(max_moves.load(), found.optimal_moves);
-    if (!duration) deadline = steady_clock::now() + kLotTimeout;
+    if (!duration) deadline = steady_clock::now() + kCardTimeout;
   };
   auto puzzles = std::async(std::launch::async, generate, std::cref(settings));
   while (puzzles.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
@@ -54,66 +58,145 @@ std::vector<GeneratedPuzzle> run_generator(GeneratorOptions settings,
   return puzzles.get();
 }
 
-ExitStatus print_variants(const Options& options, const GeneratorOptions& settings) {
-  const ParsedPuzzle design = read_single_puzzle(options.path, options.read_options);
-  const seconds duration = options.generate.duration.value_or(kDefaultVariantDuration);
-  const std::vector<GeneratedPuzzle> variants =
-      run_generator(settings, duration, std::bind_front(generate_variants, design.puzzle));
-  for (std::size_t index = 0; index < variants.size(); ++index) {
-    PuzzleDefinition definition = define_variant(design.definition, variants[index].puzzle);
+// Returns the components of the puzzles of `paths`, without those that no card can have.
+std::set<std::uint64_t> hash_excluded_puzzles(const std::vector<std::string>& paths,
+                                              std::uint64_t max_positions) {
+  std::vector<Puzzle> puzzles;
+  for (const std::string& path : paths) {
+    for (PuzzleEntry& entry : read_puzzle_entries(path)) {
+      if (!entry.parsed) throw InputError(format_entry_diagnostic(entry, entry.error.value()));
+      if (!entry.parsed->puzzle.goals.empty()) puzzles.push_back(std::move(entry.parsed->puzzle));
+    }
+  }
+  std::set<std::uint64_t> component_ids;
+  std::mutex mutex;
+  std::atomic<std::size_t> next_index = 0;
+  std::stop_source stop_source;
+  run_in_parallel(std::min(puzzles.size(), detect_machine_limits().core_count), stop_source, [&] {
+    for (std::size_t index = 0; (index = next_index++) < puzzles.size();) {
+      const std::optional<std::uint64_t> component_id = hash_goal_positions(
+          puzzles[index], {.max_positions = max_positions,
+                           .stop_token = stop_source.get_token(),
+                           .merge_threshold_bytes = kCommandMergeThresholdBytes});
+      const std::scoped_lock lock(mutex);
+      if (component_id) component_ids.insert(*component_id);
+    }
+  });
+  return component_ids;
+}
+
+// Prints an error unless `cards` are as many as `settings` request.
+ExitStatus check_card_count(const Cards& cards, const GeneratorOptions& settings,
+                            std::string_view noun, std::string_view advice) {
+  if (cards.size() == settings.puzzle_count) return ExitStatus::kSuccess;
+  std::string request;
+  if (!settings.move_counts.empty()) {
+    const std::multiset<std::uint64_t> missing_counts = list_missing_move_counts(cards, settings);
+    request = fmt::format(" (missing: --moves {})", fmt::join(missing_counts, ","));
+  } else if (settings.max_moves != GeneratorOptions().max_moves) {
+    request = fmt::format(" with {} to {} moves", settings.min_moves, settings.max_moves);
+  } else if (settings.min_moves > 1) {
+    request = fmt::format(" with at least {} moves", settings.min_moves);
+  }
+  print_error(fmt::format("found only {} of {} {}{}; raise --max-seconds, {}", cards.size(),
+                          settings.puzzle_count, noun, request, advice));
+  return ExitStatus::kFailure;
+}
+
+// Prints one native puzzle per line, named after `design`, `noun` and its move count.
+void print_definitions(const ParsedPuzzle& design, const Cards& cards, std::string_view noun) {
+  for (std::size_t index = 0; index < cards.size(); ++index) {
+    PuzzleDefinition definition = define_variant(design.definition, cards[index].puzzle);
     const std::string suffix =
-        fmt::format("variant {}, {} moves", index + 1, variants[index].optimal_moves);
+        fmt::format("{} {}, {} moves", noun, index + 1, cards[index].optimal_moves);
     definition.name = fmt::format("{}, {}", design.puzzle.name, suffix);
     if (definition.name.size() > kMaxNameBytes) definition.name = suffix;
     fmt::print("{}", format_json_line(encode_definition(definition)));
   }
-  if (!variants.empty()) return ExitStatus::kSuccess;
-  print_error(
-      fmt::format("found no longer variant in the range of move counts within --max-seconds {}",
-                  duration.count()));
-  return ExitStatus::kFailure;
+}
+
+ExitStatus print_variants(const Options& options, const GeneratorOptions& settings) {
+  const ParsedPuzzle design = read_single_puzzle(options.path, options.read_options);
+  const Cards variants =
+      run_generator(settings, options.generate.duration.value_or(kDefaultVariantDuration),
+                    std::bind_front(generate_variants, design.puzzle));
+  print_definitions(design, variants, "variant");
+  return check_card_count(variants, settings, "longer variants",
+                          "lower --count, or use --pieces for a graded pack");
+}
+
+ExitStatus print_tray_cards(const Options& options, const GeneratorOptions& settings) {
+  const ParsedPuzzle design =
+      read_single_puzzle(options.generate.pieces_path, options.read_options);
+  const Cards cards = run_generator(settings, options.generate.duration,
+                                    std::bind_front(generate_tray_cards, design.puzzle));
+  print_definitions(design, cards, "card");
+  return check_card_count(cards, settings, "cards",
+                          "ask for fewer cards or moves, or give the design more kinds of pieces");
 }
 
 ExitStatus print_lots(const Options& options, GeneratorOptions settings) {
-  const int board_size = options.read_options.board_size.value_or(kDefaultLotSize);
-  if (board_size < kMinLotSize || board_size > kMaxLotSize) {
-    throw InputError(
-        fmt::format("--board-size {} is not from {} to {}", board_size, kMinLotSize, kMaxLotSize));
-  }
+  const GenerateOptions& requested = options.generate;
+  LotRules rules{.min_wall_count = requested.min_wall_count,
+                 .max_wall_count = requested.max_wall_count,
+                 .max_car_count = requested.max_car_count,
+                 .max_truck_count = requested.max_truck_count};
+  rules.board_size = options.read_options.board_size.value_or(rules.board_size);
   if (options.generate.max_moves == 0)
     settings.max_moves = std::max(settings.min_moves, kDefaultMaxMoves);
   if (options.generate.min_moves == 0) settings.min_moves = (settings.max_moves + 2) / 3;
-  const std::vector<GeneratedPuzzle> lots = run_generator(
-      settings, options.generate.duration, std::bind_front(generate_parking_lots, board_size));
+  const Cards lots = run_generator(settings, options.generate.duration,
+                                   std::bind_front(generate_parking_lots, rules));
   if (!lots.empty()) fmt::print("name,moves,board\n");
   for (std::size_t index = 0; index < lots.size(); ++index) {
     const Puzzle& lot = lots[index].puzzle;
-    fmt::print("Card {},{},{}\n", index + 1, lots[index].optimal_moves,
-               fmt::join(format_position_rows(lot, get_start_position(lot)), ""));
+    std::string board =
+        fmt::to_string(fmt::join(format_position_rows(lot, get_start_position(lot)), ""));
+    std::ranges::replace(board, '#', 'x');  // As in other programs' packs.
+    fmt::print("Card {},{},{}\n", index + 1, lots[index].optimal_moves, board);
   }
-  if (lots.size() == settings.puzzle_count) return ExitStatus::kSuccess;
-  print_error(
-      fmt::format("found only {} of {} lots with {} to {} moves; widen that range, or raise "
-                  "--board-size or --max-seconds",
-                  lots.size(), settings.puzzle_count, settings.min_moves, settings.max_moves));
-  return ExitStatus::kFailure;
+  return check_card_count(lots, settings, "lots",
+                          "ask for fewer moves, or allow more walls, vehicles or cells");
 }
 
-}  // namespace
-
-ExitStatus run_generate(const Options& options) {
+GeneratorOptions create_settings(const Options& options) {
   const GenerateOptions& requested = options.generate;
   GeneratorOptions settings{.puzzle_count = requested.puzzle_count,
+                            .move_counts = requested.move_counts,
                             .seed = requested.seed,
                             .thread_count = options.resources.thread_count};
-  if (settings.thread_count == 0) settings.thread_count = detect_machine_limits().core_count;
+  if (!requested.move_counts.empty()) {
+    if (settings.puzzle_count != 0 && settings.puzzle_count != requested.move_counts.size()) {
+      throw InputError(fmt::format("--count {} differs from the {} values of --moves",
+                                   settings.puzzle_count, requested.move_counts.size()));
+    }
+    settings.puzzle_count = requested.move_counts.size();
+  }
+  if (settings.puzzle_count == 0) settings.puzzle_count = kDefaultCardCount;
   if (requested.min_moves != 0) settings.min_moves = requested.min_moves;
   if (requested.max_moves != 0) settings.max_moves = requested.max_moves;
   if (settings.min_moves > settings.max_moves) {
     throw InputError(fmt::format("--min-moves {} exceeds --max-moves {}", settings.min_moves,
                                  settings.max_moves));
   }
-  return options.path.empty() ? print_lots(options, settings) : print_variants(options, settings);
+  settings.excluded_component_ids = hash_excluded_puzzles(
+      requested.excluded_paths, options.path.empty() ? kMaxCardPositions : kMaxVariantPositions);
+  if (!options.config_file.empty()) {
+    client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
+    access.retry_timeout = seconds(static_cast<std::int64_t>(options.retry_timeout_seconds));
+    run_attempts_on_cluster(access, settings);
+  }
+  if (settings.thread_count == 0) settings.thread_count = detect_machine_limits().core_count;
+  return settings;
+}
+
+}  // namespace
+
+ExitStatus run_generate(const Options& options) {
+  const GeneratorOptions settings = create_settings(options);
+  if (!options.path.empty()) return print_variants(options, settings);
+  if (!options.generate.pieces_path.empty()) return print_tray_cards(options, settings);
+  return print_lots(options, settings);
 }
 
 }  // namespace neroli::cli

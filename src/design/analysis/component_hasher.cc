@@ -12,7 +12,8 @@ std::optional<std::uint64_t> hash_goal_positions(const Puzzle& puzzle,
   while (search.complete_next_depth()) {
     search.visit_positions(kGoalRole, std::bind_front(&ComponentHasher::add_position, &hasher));
   }
-  if (search.get_state() != LocalSearchState::kComplete) return std::nullopt;
+  if (search.get_state() != LocalSearchState::kComplete || hasher.get_sums().empty())
+    return std::nullopt;
   return function.compute_hash(hasher.get_sums());
 }
 

@@ -8,7 +8,7 @@
 
 namespace neroli {
 
-// Returns the component_id of a solvable puzzle, or std::nullopt if its search is over `limits`.
+// Returns the component_id of `puzzle`, or std::nullopt if it is unsolvable or over `limits`.
 std::optional<std::uint64_t> hash_goal_positions(const Puzzle& puzzle,
                                                  const LocalSearchLimits& limits);
 

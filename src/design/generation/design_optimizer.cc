@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "design/analysis/puzzle_edit.h"
+#include "puzzle/position.h"
 #include "search/keys/key_array.h"
 
 namespace neroli {
@@ -12,12 +13,13 @@ namespace {
 // The fixed costs of a search, in searched positions.
 constexpr std::uint64_t kWorkPerDesign = 1000;
 constexpr std::uint64_t kWorkPerDepth = 50;
-// The probability of accepting a mutation falls by this factor for each move that it loses.
-constexpr std::uint64_t kAcceptancePercent = 60;
+// kWorkPerDesign applies to each such multiple of the number of cells times that of classes.
+constexpr std::size_t kPlacementsPerDesign = 512;
 
-// Returns a pseudorandom key of the search's depth, or an empty key if it has none.
+// Returns a pseudorandom key of the search's depth, or an empty key if `is_eligible` rejects all.
 // The choice does not depend on the order of the keys, which can differ between processors.
-Key select_key(const LocalSearch& search, std::uint64_t salt) {
+Key select_key(const LocalSearch& search, std::uint64_t salt,
+               const std::function<bool(std::span<const KeyWord>)>& is_eligible) {
   const PositionSpace& space = search.get_space();
   const std::size_t word_count = space.get_key_word_count();
   const std::vector<KeyWord> keys = search.list_keys();
@@ -26,7 +28,7 @@ Key select_key(const LocalSearch& search, std::uint64_t salt) {
   for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
     const auto key = std::span(keys).subspan(offset, word_count);
     const std::uint64_t hash = (hash_key(key) ^ salt) * kHashMultiplier;
-    if (hash < greatest_hash) continue;
+    if (hash < greatest_hash || !is_eligible(key)) continue;
     greatest_hash = hash;
     selected_key = key;
   }
@@ -35,25 +37,30 @@ Key select_key(const LocalSearch& search, std::uint64_t salt) {
 
 }  // namespace
 
-DesignOptimizer::DesignOptimizer(Puzzle design, std::uint64_t seed, LocalSearchLimits limits)
-    : mutator_(design),
+DesignOptimizer::DesignOptimizer(Puzzle design, PieceMutator mutator, std::uint64_t seed,
+                                 LocalSearchLimits limits, GateRule gate_rule)
+    : mutator_(std::move(mutator)),
       random_(seed),
       limits_(std::move(limits)),
+      gate_rule_(gate_rule),
       current_(evaluate_design(std::move(design))) {}
 
-bool DesignOptimizer::try_mutation() {
+bool DesignOptimizer::try_mutation(int selectivity) {
   // Each position of the component has other empty cells for a new piece.
   Puzzle puzzle = current_.starts.empty()
                       ? current_.puzzle
                       : apply_start(current_.starts[random_() % current_.starts.size()]);
   const std::vector<PieceClass> initial_classes = puzzle.classes;
   mutator_.mutate_pieces(puzzle, random_);
-  work_count_ += kWorkPerDesign;
+  work_count_ +=
+      kWorkPerDesign * (1 + (puzzle.terrain.size() * puzzle.classes.size() / kPlacementsPerDesign));
   if (puzzle.classes == initial_classes) return false;
   Evaluation evaluation = evaluate_design(std::move(puzzle));
   if (evaluation.starts.empty() && !current_.starts.empty()) return false;
-  for (std::uint64_t count = evaluation.get_move_count(); count < get_move_count(); ++count) {
-    if (random_() % 100 >= kAcceptancePercent) return false;
+  const std::uint64_t old_count = get_move_count();
+  const std::uint64_t new_count = evaluation.get_move_count();
+  for (int count = 0; count < selectivity && old_count > 0 && new_count < old_count; ++count) {
+    if (random_() % old_count >= new_count) return false;
   }
   current_ = std::move(evaluation);
   return true;
@@ -69,19 +76,26 @@ DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   LocalSearch search(space, limits_);
   std::vector<KeyWord> goal_keys = collect_goal_keys(search);
-  work_count_ += search.get_position_count();
+  const std::uint64_t position_count = search.get_position_count();
+  const std::uint64_t search_work_count = position_count * space->get_key_word_count();
+  work_count_ += search_work_count;
+  const bool avoids_gates =
+      gate_rule_ == GateRule::kKeepEmpty && std::ranges::count(puzzle.terrain, Terrain::kGate) > 0;
+  const auto is_eligible = [&](std::span<const KeyWord> key) {
+    return !avoids_gates || !covers_gate(puzzle, space->decode_key(key));
+  };
   std::vector<Start> starts;
   if (search.get_state() == LocalSearchState::kComplete && !goal_keys.empty()) {
     search.restart_search(std::move(goal_keys));
     while (search.complete_next_depth()) {
-      Key key = select_key(search, random_());
+      Key key = select_key(search, random_(), is_eligible);
       if (!key.empty()) starts.push_back({search.get_depth(), std::move(key)});
     }
     // A search that a limit has ended lacks the hardest starts.
     if (search.get_state() != LocalSearchState::kComplete) starts.clear();
-    work_count_ += search.get_position_count() + (kWorkPerDepth * search.get_depth());
+    work_count_ += search_work_count + (kWorkPerDepth * search.get_depth());
   }
-  return {std::move(puzzle), space, std::move(starts)};
+  return {std::move(puzzle), space, std::move(starts), position_count};
 }
 
 Puzzle DesignOptimizer::apply_start(const Start& start) const {

@@ -16,7 +16,8 @@ TEST(DesignOptimizerTest, DefinesVariantsOfRandomPuzzlesThatHaveTheStatedMoveCou
   for (std::uint64_t seed = 0; variant_count < 150; ++seed) {
     SCOPED_TRACE(seed);
     const ParsedPuzzle design = resolve_puzzle(generate_random_definition(seed, BoardSize::kSmall));
-    DesignOptimizer optimizer(design.puzzle, seed, {.max_positions = 2000});
+    DesignOptimizer optimizer(design.puzzle, PieceMutator(design.puzzle), seed,
+                              {.max_positions = 2000});
     for (int count = 0; count < 10; ++count) optimizer.try_mutation();
     const std::optional<GeneratedPuzzle> variant = optimizer.select_start(/*max_moves=*/20);
     if (!variant) continue;
@@ -43,7 +44,8 @@ TEST(DesignOptimizerTest, DefinesVariantsOfRandomPuzzlesThatHaveTheStatedMoveCou
 TEST(DesignOptimizerTest, StartsAVariantOnAGateIfThatIsHardest) {
   const ParsedPuzzle design = resolve_puzzle(
       {.start = "accd\nae.-\nbeTT\nbgTT\n..ff", .goals = {"....\n....\n....\n.TT.\n.TT."}});
-  const GeneratedPuzzle variant = DesignOptimizer(design.puzzle, 1, {}).select_start(1000).value();
+  const GeneratedPuzzle variant =
+      DesignOptimizer(design.puzzle, PieceMutator(design.puzzle), 1, {}).select_start(1000).value();
   const auto hardest = find_reference_hardest_start(design.puzzle, {.thread_count = 1}).value();
   EXPECT_EQ(variant.optimal_moves, hardest.distance_histogram.size() - 1);
   const Puzzle defined = resolve_puzzle(define_variant(design.definition, variant.puzzle)).puzzle;
@@ -70,15 +72,17 @@ TEST(DesignOptimizerTest, ReportsNoMoveCountBelowTheHardestAtAMemoryLimit) {
                                         .goals = {"AB...\n.....\n.....\n.....\n....."},
                                         .distinct = true})
                             .puzzle;
-  const std::uint64_t expected_moves = DesignOptimizer(design, 1, {}).get_move_count();
+  const std::uint64_t expected_moves =
+      DesignOptimizer(design, PieceMutator(design), 1, {}).get_move_count();
   ASSERT_GT(expected_moves, 0U);
   // Finds the least limit at which the design has a start.
   std::uint64_t insufficient_bytes = 0;
   std::uint64_t sufficient_bytes = std::uint64_t{8} << 20U;
   while (sufficient_bytes - insufficient_bytes > 100'000) {
     const std::uint64_t limit = (insufficient_bytes + sufficient_bytes) / 2;
-    const std::uint64_t move_count =
-        DesignOptimizer(design, 1, {.memory_accountant = MemoryAccountant(limit)}).get_move_count();
+    const std::uint64_t move_count = DesignOptimizer(design, PieceMutator(design), 1,
+                                                     {.memory_accountant = MemoryAccountant(limit)})
+                                         .get_move_count();
     EXPECT_TRUE(move_count == 0 || move_count == expected_moves) << limit << ": " << move_count;
     (move_count == 0 ? insufficient_bytes : sufficient_bytes) = limit;
   }

@@ -1,191 +1,70 @@
 #include <algorithm>
-#include <condition_variable>
-#include <map>
-#include <mutex>
-#include <set>
 #include <utility>
 
-#include "base/parallel.h"
-#include "design/analysis/component_hasher.h"
-#include "design/analysis/puzzle_edit.h"
-#include "design/generation/generator.h"
-#include "puzzle/position.h"
+#include "design/generation/attempt_round.h"
 
 namespace neroli {
 namespace {
 
-// journal/generation.md has the measurements of these limits.
-constexpr std::uint64_t kMaxCandidatePositions = 10'000;
-constexpr std::uint64_t kMaxLotPositions = 2'000'000;
-// After this work, an attempt accepts any move count in the range instead of its target.
-constexpr std::uint64_t kTargetWorkCount = 20'000'000;
-constexpr std::uint64_t kMaxAttemptWorkCount = 8 * kTargetWorkCount;
+// A round after the first has about this many attempts, of which it skips the needless ones. That
+// occupies a cluster even if only one card is missing.
+constexpr std::size_t kAttemptsPerRound = 4096;
 
-Puzzle create_random_lot(int board_size, std::mt19937_64& random) {
-  Puzzle lot;
-  lot.kind = PuzzleKind::kParking;
-  lot.metric = Metric::kSlide;
-  lot.row_count = lot.column_count = board_size;
-  lot.terrain.resize(static_cast<std::size_t>(board_size) * board_size);
-  const int exit_row = (board_size - 1) / 2;
-  const auto exit_anchor = static_cast<CellIndex>(((exit_row + 1) * board_size) - 2);
-  lot.classes.push_back(create_vehicle_class(lot, 2, /*is_horizontal=*/true));
-  lot.classes[0].pieces.push_back({get_generated_label(0), exit_anchor});
-  lot.goals.emplace_back().placements.push_back({0, {exit_anchor}});
-  const PieceMutator mutator(lot);
-  while (mutator.add_piece(lot, random)) {
+// Returns the move count that each card aims at, the slowest first.
+std::vector<std::uint64_t> list_targets(const GeneratorOptions& options) {
+  std::vector<std::uint64_t> targets = options.move_counts;
+  const std::uint64_t range_size = options.max_moves - options.min_moves + 1;
+  for (std::size_t index = targets.size(); index < options.puzzle_count; ++index) {
+    targets.push_back(options.max_moves -
+                      (((2 * index) + 1) * range_size / (2 * options.puzzle_count)));
   }
-  return lot;
+  std::ranges::sort(targets, std::greater());
+  return targets;
 }
-
-// Removes vehicles while that keeps optimal_moves. Returns false unless it has proven that no
-// remaining vehicle is removable.
-bool minimize_vehicles(GeneratedPuzzle& lot, const LocalSearchLimits& limits) {
-  bool is_proven = false;
-  for (Puzzle previous; previous != lot.puzzle;) {
-    previous = lot.puzzle;
-    is_proven = true;
-    for (const PieceView& view : list_pieces(previous)) {
-      std::optional<Puzzle> reduced = remove_piece(lot.puzzle, view.piece->label);
-      if (!reduced) continue;
-      LocalSearch search(create_position_space(*reduced), limits);
-      if (find_goal_depth(search, lot.optimal_moves - 1)) continue;
-      if (search.get_state() == LocalSearchState::kRunning) {
-        lot.puzzle = std::move(*reduced);
-      } else {
-        is_proven = false;
-      }
-    }
-  }
-  return is_proven;
-}
-
-void label_in_reading_order(Puzzle& lot) {
-  std::map<CellIndex, Piece*> vehicles;
-  for (std::size_t index = 0; index < lot.classes.size(); ++index) {
-    if (count_goal_placements(lot, index) > 0) continue;
-    for (Piece& piece : lot.classes[index].pieces) vehicles[piece.start_anchor] = &piece;
-  }
-  std::size_t label_index = 0;
-  for (const auto& [anchor, piece] : vehicles) piece->label = get_generated_label(++label_index);
-}
-
-// Runs numbered attempts, each a pure function of its index, and accepts their lots in that order.
-class LotGenerator {
- public:
-  LotGenerator(int board_size, const GeneratorOptions& options)
-      : board_size_(board_size), options_(options) {}
-
-  std::vector<GeneratedPuzzle> generate_lots() && {
-    const std::stop_callback forward_stop(options_.stop_token,
-                                          [this] { stop_source_.request_stop(); });
-    run_in_parallel(options_.thread_count, stop_source_, [this] {
-      while (const std::optional<std::size_t> index = claim_attempt()) {
-        record_attempt(*index, run_attempt(*index));
-      }
-    });
-    // A stop leaves gaps in the order. The lots after a gap never complete the pack, because a
-    // complete pack must not depend on timing.
-    for (auto& [index, lot] : pending_outcomes_) {
-      if (lot && lots_.size() + 1 < options_.puzzle_count) accept_lot(std::move(*lot));
-    }
-    std::ranges::stable_sort(lots_, {}, &GeneratedPuzzle::optimal_moves);
-    return std::move(lots_);
-  }
-
- private:
-  // Each failure permits two more attempts: threads neither idle on a difficult range nor run
-  // needless attempts on an easy one.
-  std::optional<std::size_t> claim_attempt() {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, stop_source_.get_token(), [this] {
-      return started_count_ < options_.puzzle_count + (2 * failure_count_);
-    });
-    if (stop_source_.stop_requested()) return std::nullopt;
-    return started_count_++;
-  }
-
-  // The first attempts cover the range evenly, the slowest first.
-  [[nodiscard]] std::uint64_t choose_target(std::size_t index, std::mt19937_64& random) const {
-    const std::uint64_t range_size = options_.max_moves - options_.min_moves + 1;
-    if (index >= options_.puzzle_count) return options_.min_moves + (random() % range_size);
-    return options_.max_moves - (((2 * index) + 1) * range_size / (2 * options_.puzzle_count));
-  }
-
-  [[nodiscard]] std::optional<GeneratedPuzzle> run_attempt(std::size_t index) const {
-    std::seed_seq seeds{options_.seed, options_.seed >> 32, index};
-    std::mt19937_64 random(seeds);
-    const std::uint64_t target = choose_target(index, random);
-    Puzzle initial_lot = create_random_lot(board_size_, random);
-    DesignOptimizer optimizer(
-        std::move(initial_lot), random(),
-        {.max_positions = kMaxCandidatePositions, .stop_token = stop_source_.get_token()});
-    GeneratedPuzzle best;
-    while (
-        best.optimal_moves < target && !stop_source_.stop_requested() &&
-        optimizer.get_work_count() <
-            (best.optimal_moves < options_.min_moves ? kMaxAttemptWorkCount : kTargetWorkCount)) {
-      if (optimizer.try_mutation() && optimizer.get_move_count() > best.optimal_moves) {
-        best = optimizer.select_start(target).value();
-      }
-    }
-    const LocalSearchLimits limits{.max_positions = kMaxLotPositions,
-                                   .stop_token = stop_source_.get_token()};
-    if (best.optimal_moves < options_.min_moves || !minimize_vehicles(best, limits))
-      return std::nullopt;
-    const std::optional<std::uint64_t> component_id = hash_goal_positions(best.puzzle, limits);
-    if (!component_id) return std::nullopt;
-    best.component_id = *component_id;
-    label_in_reading_order(best.puzzle);
-    return best;
-  }
-
-  void record_attempt(std::size_t index, std::optional<GeneratedPuzzle> outcome) {
-    const std::scoped_lock lock(mutex_);
-    if (stop_source_.stop_requested()) return;  // The stop may have changed the outcome.
-    if (!outcome) {
-      ++failure_count_;
-    } else if (reported_ids_.insert(outcome->component_id).second) {
-      options_.on_puzzle(*outcome);
-    }
-    pending_outcomes_.emplace(index, std::move(outcome));
-    while (lots_.size() < options_.puzzle_count && pending_outcomes_.contains(next_index_)) {
-      std::optional<GeneratedPuzzle> lot =
-          std::move(pending_outcomes_.extract(next_index_++).mapped());
-      if (lot) accept_lot(std::move(*lot));
-    }
-    condition_.notify_all();
-  }
-
-  void accept_lot(GeneratedPuzzle lot) {
-    if (!component_ids_.insert(lot.component_id).second) {
-      ++failure_count_;
-      return;
-    }
-    lots_.push_back(std::move(lot));
-    if (lots_.size() == options_.puzzle_count) stop_source_.request_stop();
-  }
-
-  int board_size_;
-  const GeneratorOptions& options_;
-  std::stop_source stop_source_;
-
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable_any condition_;
-  std::size_t started_count_ = 0;
-  std::size_t failure_count_ = 0;
-  std::size_t next_index_ = 0;  // The first attempt whose outcome has not been applied.
-  std::map<std::size_t, std::optional<GeneratedPuzzle>> pending_outcomes_;
-  std::set<std::uint64_t> reported_ids_;   // The components that on_puzzle has received.
-  std::set<std::uint64_t> component_ids_;  // Those of lots_.
-  std::vector<GeneratedPuzzle> lots_;
-};
 
 }  // namespace
 
-std::vector<GeneratedPuzzle> generate_parking_lots(int board_size,
-                                                   const GeneratorOptions& options) {
-  return LotGenerator(board_size, options).generate_lots();
+Cards generate_parking_lots(const LotRules& rules, const GeneratorOptions& options) {
+  validate_lot_rules(rules);
+  Cards lots;
+  std::vector<std::uint64_t> targets = list_targets(options);  // Of the missing cards.
+  std::set<std::uint64_t> used_ids = options.excluded_component_ids;
+  std::set<std::uint64_t> reported_ids = used_ids;
+  AttemptRound round;
+  round.create_attempt = [&](std::size_t search_index, std::mt19937_64& random) {
+    std::uint64_t target = targets[search_index];
+    if (!options.move_counts.empty()) return LotAttempt{rules, random(), target, target};
+    // A small board may have too few lots of the card's own move count.
+    if (round.round_index > 0 && random() % 4 == 0)
+      target = options.min_moves + (random() % (options.max_moves - options.min_moves + 1));
+    return LotAttempt{rules, random(), options.min_moves, target};
+  };
+  round.is_successful = [&](const Cards& cards) {
+    if (cards.empty() || used_ids.contains(cards[0].component_id)) return false;
+    if (reported_ids.insert(cards[0].component_id).second) options.on_puzzle(cards[0]);
+    return true;
+  };
+  for (; !targets.empty() && !options.stop_token.stop_requested(); ++round.round_index) {
+    round.search_count = targets.size();
+    if (round.round_index > 0) round.attempts_per_search = 1 + (kAttemptsPerRound / targets.size());
+    std::vector<Cards> results = run_attempt_round(round, options);
+    // A stop can have interrupted an earlier attempt, and a complete pack must not depend on that.
+    const std::size_t max_count =
+        options.puzzle_count - (options.stop_token.stop_requested() ? 1 : 0);
+    std::vector<std::uint64_t> missing_targets;
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      Cards& cards = results[index];
+      if (!cards.empty() && lots.size() < max_count &&
+          used_ids.insert(cards[0].component_id).second) {
+        lots.push_back(std::move(cards[0]));
+      } else {
+        missing_targets.push_back(targets[index]);
+      }
+    }
+    targets = std::move(missing_targets);
+  }
+  std::ranges::stable_sort(lots, {}, &GeneratedPuzzle::optimal_moves);
+  return lots;
 }
 
 }  // namespace neroli

@@ -49,7 +49,8 @@ PuzzleDefinition define_variant(PuzzleDefinition definition, const Puzzle& varia
   if (definition.goals.empty()) {
     const GoalPlacement& placement = variant.goals.at(0).placements.at(0);
     definition.target = variant.classes[placement.class_index].pieces.front().label;
-  } else {
+  } else if (join_rows(definition.goals).find('0') != std::string::npos) {
+    // Whether 0 is a label depends on the other cells of `start`.
     definition.goals.clear();
     for (const Goal& goal : variant.goals) {
       definition.goals.push_back(join_rows(format_goal_rows(variant, goal)));

@@ -13,8 +13,7 @@
 namespace neroli {
 namespace {
 
-// A variant can have this many times the design's positions, or kMinVariantPositionLimit.
-constexpr std::uint64_t kMaxVariantGrowth = 4;
+// A variant of a small design can have this many positions.
 constexpr std::uint64_t kMinVariantPositionLimit = 100'000;
 // Bounds the successors of the last depth, which the position limits do not count.
 constexpr std::uint64_t kMaxVariantSearchBytes = std::uint64_t{1} << 30;
@@ -25,7 +24,7 @@ struct DesignFigures {
 };
 
 DesignFigures measure_design(const Puzzle& design, const std::stop_token& stop_token) {
-  if (design.goals.empty()) throw InputError("the design has no goal, so it has no move count");
+  validate_design(design);
   LocalSearch search(create_position_space(design),
                      {.max_positions = kMaxMutatedPositions,
                       .memory_accountant = MemoryAccountant(kMaxVariantSearchBytes),
@@ -59,6 +58,7 @@ class VariantRanking {
   void add_variant(GeneratedPuzzle variant) {
     const std::scoped_lock lock(mutex_);
     if (!is_long_enough(variant.optimal_moves) ||
+        options_.excluded_component_ids.contains(variant.component_id) ||
         std::ranges::count(variants_, variant.component_id, &GeneratedPuzzle::component_id) > 0) {
       return;
     }
@@ -82,8 +82,7 @@ class VariantRanking {
 
 }  // namespace
 
-std::vector<GeneratedPuzzle> generate_variants(const Puzzle& design,
-                                               const GeneratorOptions& options) {
+Cards generate_variants(const Puzzle& design, const GeneratorOptions& options) {
   const DesignFigures figures = measure_design(design, options.stop_token);
   VariantRanking ranking(options,
                          std::max(options.min_moves, figures.optimal_moves.value_or(0) + 1));
@@ -97,7 +96,7 @@ std::vector<GeneratedPuzzle> generate_variants(const Puzzle& design,
       .merge_threshold_bytes = kCommandMergeThresholdBytes};
   std::atomic<std::uint64_t> next_seed = std::mt19937_64(options.seed)();
   run_in_parallel(options.thread_count, stop_source, [&] {
-    DesignOptimizer optimizer(design, next_seed++, limits);
+    DesignOptimizer optimizer(design, PieceMutator(design), next_seed++, limits);
     for (bool is_new = true;
          !stop_source.stop_requested() && ranking.is_long_enough(options.max_moves);
          is_new = optimizer.try_mutation()) {
