@@ -7,10 +7,11 @@
 #include "search/moves/board/board_batch_decoder.h"
 #include "search/moves/board/board_layout.h"
 #include "search/moves/board/weighted_generator.h"
+#include "search/moves/group/group_generator.h"
+#include "search/moves/group/tile_generator.h"
 #include "search/moves/key_packing.h"
 #include "search/moves/lane/lane_batch_decoder.h"
 #include "search/moves/lane/lane_layout.h"
-#include "search/moves/scalar_key_generator.h"
 
 namespace neroli {
 namespace {
@@ -66,6 +67,9 @@ class LayoutSpace : public PositionSpace, public FastDecoderFactory {
     return nullptr;
   }
 
+ protected:
+  [[nodiscard]] const Layout& get_layout() const { return layout_; }
+
  private:
   Layout layout_;
   bool is_bipartite_;
@@ -73,19 +77,18 @@ class LayoutSpace : public PositionSpace, public FastDecoderFactory {
   Position start_;
 };
 
-// For the rules that no vector generator supports.
-class ScalarSpace final : public LayoutSpace<BoardLayout> {
+class GroupSpace final : public LayoutSpace<BoardLayout> {
  public:
-  ScalarSpace(const Puzzle& puzzle, const RuleTable& rules, BoardLayout layout)
-      : LayoutSpace(puzzle, rules, std::move(layout)), puzzle_(puzzle), rules_(rules) {}
+  GroupSpace(const Puzzle& puzzle, const RuleTable& rules, BoardLayout layout)
+      : LayoutSpace(puzzle, rules, std::move(layout)), tables_(puzzle, rules, get_layout()) {}
 
   [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
-    return create_scalar_key_generator(*this, puzzle_, rules_);
+    if (auto generator = create_tile_generator(get_layout(), tables_)) return generator;
+    return create_group_generator(get_layout(), tables_);
   }
 
  private:
-  Puzzle puzzle_;
-  RuleTable rules_;
+  GroupTables tables_;
 };
 
 class WeightedSpace final : public LayoutSpace<BoardLayout> {
@@ -127,8 +130,7 @@ std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
     return std::make_shared<LayoutSpace<LaneLayout>>(puzzle, rules, std::move(*layout));
   }
   BoardLayout layout = plan_board_layout(puzzle, rules, word_bit_limit);
-  if (!rules.is_supported_by(kSlicedGeneratorRules))
-    return std::make_shared<ScalarSpace>(puzzle, rules, std::move(layout));
+  if (layout.has_groups) return std::make_shared<GroupSpace>(puzzle, rules, std::move(layout));
   return std::make_shared<LayoutSpace<BoardLayout>>(puzzle, rules, std::move(layout));
 }
 

@@ -13,6 +13,7 @@
 #include <random>
 #include <set>
 
+#include "puzzle/formats/native_format.h"
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/rule_keys.h"
 #include "puzzle/scalar_generator.h"
@@ -199,7 +200,7 @@ TEST_F(MoveGeneratorTest, MatchesScalarGeneratorWithoutSomeStepsAndStops) {
   for (std::uint64_t seed = 0; seed < 800 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     for (const Puzzle& puzzle : {generate_unbounded_puzzle(seed), generate_tile_puzzle(seed)}) {
-      const RuleTable rules = draw_random_rules(puzzle, /*removes_stops=*/seed % 4 == 0, random_);
+      const RuleTable rules = draw_random_rules(puzzle, /*removes_stops=*/seed % 2 == 0, random_);
       const Sample sample = sample_positions(puzzle, rules, 5'000, random_);
       check_spaces(puzzle, rules, sample);
       const std::vector<Position> reverse_successors =
@@ -209,6 +210,40 @@ TEST_F(MoveGeneratorTest, MatchesScalarGeneratorWithoutSomeStepsAndStops) {
       }
     }
   }
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnPushedNumberedTiles) {
+  for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_pushed_tile_puzzle(seed), 5'000);
+  }
+}
+
+// At seed 4150, the first stops of one lane's identical cars are not in their order.
+TEST_F(MoveGeneratorTest, MatchesReferenceOnLotsWithThinWallsAndStops) {
+  for (std::uint64_t seed = 4000; seed < 4200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_random_rule_lot(seed), 10'000);
+  }
+}
+
+TEST_F(MoveGeneratorTest, GroupsPassTheirSuccessorsToTheSinkWithinOnePosition) {
+  constexpr std::size_t kWordLimit = 4;
+  const Puzzle puzzle = parse_toml_puzzle(
+                            "carry = true\ndistinct = true\nmetric = 'piece'\nstart = ['AbcdA..', "
+                            "'AAAAA..', '.......', '.......']")
+                            .puzzle;
+  const auto space = create_position_space(puzzle);
+  const auto generator = space->create_move_generator();
+  std::size_t word_count = 0;
+  generator->set_successor_sink(kWordLimit, [&](std::span<KeyWord> words) {
+    EXPECT_EQ(words.size(), kWordLimit);
+    word_count += words.size();
+  });
+  const std::size_t last_count = generator->expand_keys(space->get_start_key()).successors.size();
+  EXPECT_LE(last_count, kWordLimit);
+  EXPECT_EQ(word_count + last_count,
+            list_reference_successors(puzzle, {get_start_position(puzzle)}).size());
 }
 
 TEST_F(MoveGeneratorTest, MatchesReferenceOnEveryWorkload) {

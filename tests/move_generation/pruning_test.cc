@@ -19,6 +19,7 @@
 #include "search/keys/duplicate_filter.h"
 #include "search/moves/position_space.h"
 #include "tests/support/workloads.h"
+#include "tile_puzzle.h"
 #include "unbounded_puzzle.h"
 
 namespace neroli {
@@ -147,15 +148,23 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   EXPECT_LT(successor_count_, neighbor_count_);
 }
 
-TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthWithoutSomeSteps) {
-  for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthWithoutSomeStepsAndStops) {
+  for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const Puzzle puzzle = generate_unbounded_puzzle(seed);
-    ScalarGenerator generator(draw_random_rules(puzzle, /*removes_stops=*/false, random_));
+    ScalarGenerator generator(draw_random_rules(puzzle, /*removes_stops=*/seed % 2 == 0, random_));
     const auto visit_neighbors = [&](const Position& position, auto visit) {
       std::ranges::for_each(generator.list_successors(position), visit);
     };
     check_depths(puzzle, generator.get_rules(), list_first_depths(puzzle, 800, visit_neighbors));
+  }
+  EXPECT_LT(successor_count_, neighbor_count_);
+}
+
+TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOfPushedNumberedTiles) {
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_pushed_tile_puzzle(seed), 800);
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }

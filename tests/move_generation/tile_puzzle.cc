@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "puzzle/resolver.h"
+
 namespace neroli {
 
 Puzzle generate_tile_puzzle(std::uint64_t seed) {
@@ -41,6 +43,28 @@ Puzzle generate_tile_puzzle(std::uint64_t seed) {
     if (cells[class_index] != last_cell) placement.anchors = {cells[class_index], last_cell};
   }
   return puzzle;
+}
+
+Puzzle generate_pushed_tile_puzzle(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const std::size_t row_count = 1 + (random() % 5);
+  const std::size_t column_count = 2 + (random() % ((16 / row_count) - 1));
+  const std::size_t empty_cell = random() % (row_count * column_count);
+  PuzzleDefinition definition;
+  definition.metric = Metric::kPush;
+  definition.distinct = true;
+  std::string goal;
+  std::string thin_walls;
+  for (std::size_t cell = 0; cell < row_count * column_count; ++cell) {
+    const char label = cell == empty_cell ? '.' : static_cast<char>('A' + cell);
+    const std::string separator = (cell + 1) % column_count == 0 ? "\n" : "";
+    definition.start += label + separator;
+    goal += (cell == (empty_cell == 0 ? 1 : 0) || random() % 6 == 0 ? label : '.') + separator;
+    thin_walls += (random() % 12 == 0 ? "RD"[random() % 2] : '.') + separator;
+  }
+  definition.goals = {goal};
+  definition.thin_walls = thin_walls;
+  return resolve_puzzle(definition).puzzle;
 }
 
 }  // namespace neroli

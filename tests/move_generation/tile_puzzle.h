@@ -10,4 +10,8 @@ namespace neroli {
 // Most of these puzzles have keys with bit planes, which other random puzzles rarely have.
 Puzzle generate_tile_puzzle(std::uint64_t seed);
 
+// Returns distinct squares around one empty cell under the push metric, on at most 16 cells, with
+// some thin walls and a goal near the start.
+Puzzle generate_pushed_tile_puzzle(std::uint64_t seed);
+
 }  // namespace neroli

@@ -17,13 +17,16 @@
 namespace neroli::simulation {
 namespace {
 
-RepresentationCheck check_random_lot(std::uint64_t seed) {
-  RepresentationCheck check =
-      check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
-  // About one lot in 700 exceeds a limit of docs/lane-labels.md.
+// About one lot in 700 exceeds a limit of docs/lane-labels.md.
+RepresentationCheck accept_label_limits(const RepresentationCheck& check, std::uint64_t seed) {
   if (!check.error.starts_with("representation=labels allows")) return check;
   fmt::print("seed={} refused: {}\n", seed, check.error);
   return {};
+}
+
+RepresentationCheck check_random_lot(std::uint64_t seed) {
+  return accept_label_limits(
+      check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed), seed);
 }
 
 RepresentationCheck check_random_yards(std::uint64_t seed) {
@@ -35,6 +38,7 @@ RepresentationCheck check_random_wide_keys(std::uint64_t seed) {
 }
 
 RepresentationCheck check_random_rules(std::uint64_t seed) {
+  if (seed % 5 < 3) return accept_label_limits(check_representation_with_rules(seed), seed);
   if (seed % 3 != 0) return check_bounded_search_with_rules(seed);
   return check_representation(generate_random_rule_puzzle(seed), RepresentationKind::kAuto, seed);
 }

@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "puzzle/canonical_form.h"
-#include "puzzle/rule_keys.h"
+#include "puzzle/rule_table.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
 #include "testing/puzzle_generator/random_puzzle.h"
@@ -41,9 +41,10 @@ const SolvedPuzzle& get_solved_puzzle(const std::string& name,
 
 SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle) {
   const ReferenceOptions options{.thread_count = 1};
-  SolvedPuzzle solved{name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
-                      find_reference_hardest_start(puzzle, options),
-                      puzzle.kind == PuzzleKind::kParking && !has_rule_keys(puzzle)};
+  SolvedPuzzle solved{
+      name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
+      find_reference_hardest_start(puzzle, options),
+      puzzle.kind == PuzzleKind::kParking && !RuleTable(puzzle).uses_rule(kGroupRules)};
   CHECK(verify_result(puzzle, solved.result).empty(),
         "the reference solution of {} does not replay", name);
   return solved;

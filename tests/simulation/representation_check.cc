@@ -4,9 +4,12 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <random>
 
 #include "base/errors.h"
+#include "puzzle/position.h"
 #include "puzzle/result_json.h"
+#include "puzzle/rule_keys.h"
 #include "search/matrices/matrix_choice.h"
 #include "search/moves/position_space.h"
 #include "testing/puzzle_generator/random_puzzle.h"
@@ -63,6 +66,68 @@ std::string find_solution_only_difference(LargeJob& job, RepresentationKind kind
              : "";
 }
 
+// Returns the first puzzle of `generate_puzzle` whose plan is small.
+Puzzle draw_matrix_puzzle(std::uint64_t seed, Puzzle (*generate_puzzle)(std::uint64_t)) {
+  for (;; seed += std::uint64_t{1} << 32) {
+    Puzzle puzzle = generate_puzzle(seed);
+    try {
+      choose_matrix_plan(puzzle, {.node_count = 30'000, .move_count = 30'000});
+    } catch (const RepresentationError&) {
+      continue;
+    }
+    return puzzle;
+  }
+}
+
+// Adds a thin wall to about one inner edge in 12, unless a start or goal placement spans it.
+void add_thin_walls(Puzzle& puzzle, std::uint64_t seed) {
+  const auto is_spanned = [&] {
+    bool result = false;
+    const auto test_placement = [&](std::size_t class_index, CellIndex anchor) {
+      result |= find_spanned_wall(puzzle, puzzle.classes[class_index].shape, anchor).has_value();
+    };
+    for (const PieceView& view : list_pieces(puzzle))
+      test_placement(view.class_index, view.piece->start_anchor);
+    for (const Goal& goal : puzzle.goals) {
+      for (const auto& [class_index, anchors] : goal.placements) {
+        for (const CellIndex anchor : anchors) test_placement(class_index, anchor);
+      }
+    }
+    return result;
+  };
+  std::mt19937_64 random(seed);
+  puzzle.thin_walls.resize(puzzle.terrain.size());
+  for (int row = 0; row + 1 < puzzle.row_count; ++row) {
+    for (int column = 0; column + 1 < puzzle.column_count; ++column) {
+      ThinWallSet& walls = puzzle.thin_walls[(row * puzzle.column_count) + column];
+      if (random() % 6 != 0) continue;
+      walls = random() % 2 == 0 ? kRightThinWall : kBottomThinWall;
+      if (is_spanned()) walls = 0;
+    }
+  }
+}
+
+Puzzle generate_walled_yard_puzzle(std::uint64_t seed) {
+  for (;; seed += std::uint64_t{1} << 32) {
+    Puzzle puzzle = generate_weighted_puzzle(seed);
+    add_thin_walls(puzzle, seed);
+    if (std::ranges::max(puzzle.thin_walls) != 0 && create_weighted_space(puzzle) != nullptr)
+      return puzzle;
+  }
+}
+
+// The seed also selects the instruction set.
+RepresentationCheck check_with_target(const Puzzle& puzzle, RepresentationKind kind,
+                                      std::uint64_t seed) {
+  const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  // 0 allows every target, including those that this file does not list.
+  const std::size_t index = seed % (targets.size() + 2);
+  hwy::SetSupportedTargetsForTest(index < targets.size() ? targets[index] : 0);
+  RepresentationCheck check = check_representation(puzzle, kind, seed);
+  hwy::SetSupportedTargetsForTest(0);
+  return check;
+}
+
 }  // namespace
 
 bool restart_members(Simulator& simulator) {
@@ -106,23 +171,17 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
 }
 
 RepresentationCheck check_random_matrices(std::uint64_t seed) {
-  const MatrixPlanLimits limits{.node_count = 30'000, .move_count = 30'000};
-  const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
-  for (std::uint64_t puzzle_seed = seed;; puzzle_seed += std::uint64_t{1} << 32) {
-    const Puzzle puzzle = generate_random_puzzle(puzzle_seed);
-    try {
-      choose_matrix_plan(puzzle, limits);
-    } catch (const RepresentationError&) {
-      continue;
-    }
-    // 0 allows every target, including those that this file does not list.
-    const std::size_t index = seed % (targets.size() + 2);
-    hwy::SetSupportedTargetsForTest(index < targets.size() ? targets[index] : 0);
-    const RepresentationCheck check =
-        check_representation(puzzle, RepresentationKind::kMatrices, seed);
-    hwy::SetSupportedTargetsForTest(0);
-    return check;
-  }
+  return check_with_target(draw_matrix_puzzle(seed, &generate_random_puzzle),
+                           RepresentationKind::kMatrices, seed);
+}
+
+RepresentationCheck check_representation_with_rules(std::uint64_t seed) {
+  if (seed % 13 == 0)
+    return check_with_target(generate_walled_yard_puzzle(seed), RepresentationKind::kAuto, seed);
+  if (seed % 13 <= 6)
+    return check_with_target(generate_random_rule_lot(seed), RepresentationKind::kLabels, seed);
+  return check_with_target(draw_matrix_puzzle(seed, &generate_random_rule_puzzle),
+                           RepresentationKind::kMatrices, seed);
 }
 
 Puzzle generate_weighted_puzzle(std::uint64_t seed) {

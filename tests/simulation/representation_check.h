@@ -27,6 +27,10 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
 // Checks bit matrices on a random puzzle whose plan is small, with one of the instruction sets.
 RepresentationCheck check_random_matrices(std::uint64_t seed);
 
+// Checks bit matrices, labels or weighted positions on a random puzzle with thin walls or stops,
+// with one of the instruction sets.
+RepresentationCheck check_representation_with_rules(std::uint64_t seed);
+
 // Seeded random puzzles: one that has a reduction, and one whose key has several words.
 Puzzle generate_weighted_puzzle(std::uint64_t seed);
 Puzzle generate_wide_puzzle(std::uint64_t seed);

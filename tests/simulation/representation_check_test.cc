@@ -38,6 +38,13 @@ TEST(RepresentationCheckTest, RuleKeysEqualTheReference) {
   }
 }
 
+TEST(RepresentationCheckTest, EachRepresentationEqualsTheReferenceWithThinWallsAndStops) {
+  for (std::uint64_t seed = 0; seed < 208; ++seed) {
+    const RepresentationCheck check = check_representation_with_rules(seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
 TEST(RepresentationCheckTest, KeysOfSeveralWordsEqualTheReference) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const RepresentationCheck check =

@@ -62,14 +62,20 @@ std::vector<std::size_t> list_constrained_lanes(std::span<const KeyedLane> lanes
 
 LabelLayout::LabelLayout(const Puzzle& puzzle, LabelParameters parameters)
     : is_transposed_(parameters.is_transposed), board_column_count_(puzzle.column_count) {
+  if (!RuleTable(puzzle).is_supported_by(kLabelRules))
+    throw RepresentationError("representation=labels does not support carry or metric=push");
   const std::optional<Lot> lot = describe_lot(puzzle);
   if (!lot) {
     throw RepresentationError(
         "representation=labels requires that every piece is a car that stays in one row or column");
   }
   is_slide = lot->is_slide;
-  for (const LaneCars& cars : lot->rows) rows.emplace_back(cars, is_slide);
-  for (const LaneCars& cars : lot->columns) columns.emplace_back(cars, is_slide);
+  // A move of an enumerated car is a sequence of steps, also over offsets that are not stops.
+  for (const LaneCars& cars : lot->rows)
+    rows.emplace_back(cars, is_slide, is_transposed_ ? OffsetFilter::kStops : OffsetFilter::kAll);
+  for (const LaneCars& cars : lot->columns)
+    columns.emplace_back(cars, is_slide,
+                         is_transposed_ ? OffsetFilter::kAll : OffsetFilter::kStops);
   assign_goal_masks(puzzle);
   if (is_transposed_) std::swap(rows, columns);
   goal_rows = list_constrained_lanes(rows, all_goals);

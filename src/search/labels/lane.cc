@@ -6,8 +6,9 @@
 
 namespace neroli::labels {
 
-Lane::Lane(LaneCars cars, bool is_slide) : cars_(std::move(cars)), is_slide_(is_slide) {
-  enforce_limit("placements of one lane", count_placements(cars_), kMaxPlacementCount);
+Lane::Lane(LaneCars cars, bool is_slide, OffsetFilter filter)
+    : cars_(std::move(cars)), is_slide_(is_slide), filter_(filter) {
+  enforce_limit("placements of one lane", count_placements(cars_, filter), kMaxPlacementCount);
   std::vector<std::uint8_t> offsets;
   enumerate_placements(offsets, 0);
   link_neighbors();
@@ -25,6 +26,7 @@ void Lane::enumerate_placements(std::vector<std::uint8_t>& offsets, CellMask occ
   const Car& car = cars_[offsets.size()];
   for (int offset = std::max<int>(car.min_offset, std::bit_width(occupancy));
        offset <= car.max_offset; ++offset) {
+    if (!has_offset(car, offset)) continue;
     offsets.push_back(offset);
     enumerate_placements(offsets, occupancy | make_cell_mask(offset, car.length));
     offsets.pop_back();
@@ -34,13 +36,29 @@ void Lane::enumerate_placements(std::vector<std::uint8_t>& offsets, CellMask occ
 void Lane::link_neighbors() {
   for (std::size_t placement = 0; placement < get_placement_count(); ++placement) {
     for (std::size_t car_index = 0; car_index < cars_.size(); ++car_index) {
-      const CellMask cells =
-          make_cell_mask(get_offset(placement, car_index), cars_[car_index].length);
-      const CellMask other_cells = occupancies_[placement] & ~cells;
-      neighbors_.push_back(
-          {find_placement(other_cells | (cells >> 1)), find_placement(other_cells | (cells << 1))});
+      const Car& car = cars_[car_index];
+      const int offset = get_offset(placement, car_index);
+      const CellMask other_cells = occupancies_[placement] & ~make_cell_mask(offset, car.length);
+      neighbors_.push_back({link_neighbor(car, offset, -1, other_cells),
+                            link_neighbor(car, offset, 1, other_cells)});
     }
   }
+}
+
+// Also adds the cells that the car passes to coverable_cells_.
+PlacementIndex Lane::link_neighbor(const Car& car, int offset, int direction,
+                                   CellMask other_cells) {
+  CellMask swept_cells = 0;
+  for (offset += direction; offset >= car.min_offset && offset <= car.max_offset;
+       offset += direction) {
+    const CellMask cells = make_cell_mask(offset, car.length);
+    if ((cells & other_cells) != 0) break;
+    swept_cells |= cells;
+    if (!has_offset(car, offset)) continue;
+    coverable_cells_ |= swept_cells;
+    return find_placement(other_cells | cells);
+  }
+  return kNoPlacement;
 }
 
 PlacementIndex Lane::find_placement(CellMask occupancy) const {
@@ -81,6 +99,10 @@ std::vector<std::vector<PlacementIndex>> Lane::list_components(CellMask blocked_
 // A placement is the first of its component if every descending step enters a blocked cell.
 std::size_t Lane::bound_component_count(CellMask blockable_cells) const {
   constexpr CellMask kMaxEnumeratedMask = 0xFFFF;
+  // Stops only remove components.
+  if (get_placement_count() != count_placements(cars_, OffsetFilter::kAll))
+    return Lane(cars_, is_slide_, OffsetFilter::kAll)
+        .bound_component_count(blockable_cells & coverable_cells_);
   blockable_cells &= coverable_cells_;
   const CellMask enumerated_cells = blockable_cells & kMaxEnumeratedMask;
   std::vector<std::uint16_t> counts(enumerated_cells + 1);  // By the blocked cells among those.

@@ -27,17 +27,18 @@ using PartialPosition = std::vector<std::uint32_t>;
 class Lane {
  public:
   // Throws RepresentationError if the lane has too many placements.
-  Lane(LaneCars cars, bool is_slide);
+  Lane(LaneCars cars, bool is_slide, OffsetFilter filter);
 
   [[nodiscard]] const LaneCars& get_cars() const { return cars_; }
   [[nodiscard]] std::size_t get_placement_count() const { return occupancies_.size(); }
   // By placement: the covered cells.
   [[nodiscard]] std::span<const CellMask> get_occupancies() const { return occupancies_; }
+  // Includes the cells that a car can only pass.
   [[nodiscard]] CellMask get_coverable_cells() const { return coverable_cells_; }
   [[nodiscard]] int get_offset(std::size_t placement, std::size_t car_index) const {
     return offsets_[(placement * cars_.size()) + car_index];
   }
-  // Returns the placement after a one-cell step of a car, or kNoPlacement.
+  // Returns the placement with a car on its next offset of the OffsetFilter, or kNoPlacement.
   [[nodiscard]] PlacementIndex get_neighbor(std::size_t placement, std::size_t car_index,
                                             bool is_ascending) const {
     return neighbors_[(placement * cars_.size()) + car_index][is_ascending ? 1 : 0];
@@ -62,9 +63,14 @@ class Lane {
  private:
   void enumerate_placements(std::vector<std::uint8_t>& offsets, CellMask occupancy);
   void link_neighbors();
+  PlacementIndex link_neighbor(const Car& car, int offset, int direction, CellMask other_cells);
+  [[nodiscard]] bool has_offset(const Car& car, int offset) const {
+    return filter_ == OffsetFilter::kAll || car.is_stop(offset);
+  }
 
   LaneCars cars_;
   bool is_slide_;
+  OffsetFilter filter_;
   CellMask coverable_cells_ = 0;
   std::vector<CellMask> occupancies_;
   std::vector<std::uint8_t> offsets_;

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "puzzle/puzzle.h"
+#include "puzzle/rule_table.h"
 
 namespace neroli::labels {
 
@@ -28,6 +29,9 @@ struct Car {
   int max_offset = 0;
   int first_lane_cell = 0;  // The anchor is first_lane_cell + offset * cell_stride.
   int cell_stride = 0;
+  CellMask stop_offsets = ~CellMask{0};  // Includes min_offset and max_offset.
+
+  [[nodiscard]] bool is_stop(int offset) const { return ((stop_offsets >> offset) & 1) != 0; }
 };
 
 // The cars of one lane, in ascending order of their offsets. No move changes that order.
@@ -40,11 +44,18 @@ struct Lot {
   std::vector<LaneCars> columns;
 };
 
-// Returns std::nullopt if some piece is not confined to a lane.
+// A blocked step ends a car's interval of offsets.
+inline constexpr RuleSet kLabelRules = kBlockedStepsRule | kStopsRule;
+
+// Returns std::nullopt if some piece is not confined to a lane, or the rules exceed kLabelRules.
 std::optional<Lot> describe_lot(const Puzzle& puzzle);
 
-// Returns the number of ways to give each car an offset of its interval, without overlaps.
-std::uint64_t count_placements(std::span<const Car> cars);
+// The offsets of a car's interval that a placement may give it.
+enum class OffsetFilter : std::uint8_t { kStops, kAll };
+
+// Returns the number of ways to give each car an offset, without overlaps.
+std::uint64_t count_placements(std::span<const Car> cars,
+                               OffsetFilter filter = OffsetFilter::kStops);
 
 // Throws RepresentationError, which names `quantity`, if `value` exceeds `limit`.
 void enforce_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit,

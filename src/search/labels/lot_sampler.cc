@@ -27,16 +27,18 @@ class LotSampler {
     visit_cars([&](std::size_t axis, std::size_t lane, Car& car) { toggle_car(axis, lane, car); });
   }
 
-  // Moves each car to a random one of the offsets that it can reach.
+  // Moves each car to a random one of the offsets that it can reach, if that is a stop.
   void move_cars() {
     visit_cars([&](std::size_t axis, std::size_t lane, Car& car) {
       const CellMask other_cells =
           covered_cells_[axis][lane] ^ make_cell_mask(car.start_offset, car.length);
       const Car confined = confine_car(car, other_cells | blocked_cells_[axis][lane]);
       if (confined.min_offset == confined.max_offset) return;
-      toggle_car(axis, lane, car);
       const std::uint64_t offset_count = confined.max_offset - confined.min_offset + 1;
-      car.start_offset = confined.min_offset + static_cast<int>(random_() * offset_count >> 31);
+      const int offset = confined.min_offset + static_cast<int>(random_() * offset_count >> 31);
+      if (!car.is_stop(offset)) return;
+      toggle_car(axis, lane, car);
+      car.start_offset = offset;
       toggle_car(axis, lane, car);
     });
   }

@@ -178,11 +178,13 @@ class SlideSelector {
     const auto is_same_car = hn::Eq(last_ranks, broadcast_value(car_rank));
     const auto omits_nothing =
         hn::And(hn::Lt(last_ranks, broadcast_value(car_rank)), hn::Eq(sleep_bits, zero));
+    const GroupVector stops = hn::And(
+        reachable, broadcast_value(car.stop_offsets << (kIsAscending ? car.length - 1 : 0)));
     GroupVector ends = zero;
     for (std::size_t index = 0; index < 2; ++index) {
       const GroupVector kept = hn::IfThenElse(
           is_same_car, hn::Load(tag, &group.same_car_columns[index][first]), conflicting);
-      ends = hn::IfThenElse(omits_nothing, reachable, hn::And(reachable, kept));
+      ends = hn::IfThenElse(omits_nothing, stops, hn::And(stops, kept));
       hn::Store(ends, tag, &slides_[scan.slide_index].end_columns[index][first]);
     }
     const auto is_omitted = hn::Eq(ends, zero);

@@ -18,10 +18,10 @@ namespace neroli {
 
 namespace {
 
-constexpr RuleSet kMatrixRules = kBasicRules;
+constexpr RuleSet kMatrixRules = kBlockedStepsRule | kStopsRule;
 
-std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const RuleTable& rules,
-                                              std::size_t class_index) {
+std::vector<CellIndex> list_reachable_stops(const Puzzle& puzzle, const RuleTable& rules,
+                                            std::size_t class_index) {
   std::vector<CellIndex> anchors;
   std::vector<bool> is_listed(puzzle.terrain.size());
   const auto add_anchor = [&](CellIndex anchor) {
@@ -35,6 +35,7 @@ std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const RuleTa
       if (const auto next = rules.take_step(class_index, anchor, direction)) add_anchor(*next);
     }
   }
+  std::erase_if(anchors, [&](CellIndex anchor) { return !rules.is_stop(class_index, anchor); });
   return anchors;
 }
 
@@ -64,40 +65,43 @@ std::vector<CellSet> number_cells(const Puzzle& puzzle, const std::vector<Item>&
 }  // namespace
 
 ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
-    : class_count_(puzzle.classes.size()) {
-  const RuleTable rules(puzzle);
-  if (!rules.is_supported_by(kMatrixRules))
-    throw RepresentationError("bit matrices do not support the rules of this puzzle");
+    : rules_(puzzle), class_count_(puzzle.classes.size()) {
+  if (!rules_.is_supported_by(kMatrixRules))
+    throw RepresentationError("bit matrices do not support carry or metric=push");
   for (std::uint16_t class_index = 0; class_index != class_count_; ++class_index) {
     const PieceClass& piece_class = puzzle.classes[class_index];
     piece_classes_.insert(piece_classes_.end(), piece_class.pieces.size(), class_index);
     empty_count_ -= static_cast<int>(piece_class.pieces.size() * piece_class.shape.size());
-    for (const CellIndex anchor : list_reachable_anchors(puzzle, rules, class_index)) {
+    for (const CellIndex anchor : list_reachable_stops(puzzle, rules_, class_index)) {
       items_.push_back({.class_index = class_index, .anchor = anchor});
     }
   }
-  const std::vector<CellSet> bits = number_cells(puzzle, items_, orientation);
+  cell_bits_ = number_cells(puzzle, items_, orientation);
   for (Item& item : items_) {
-    for (const CellIndex cell :
-         get_covered_cells(puzzle, puzzle.classes[item.class_index], item.anchor)) {
-      item.cells |= bits[cell];
-    }
-    if (rules.is_bipartite()) {
+    item.cells = compute_cells(item.class_index, item.anchor);
+    if (rules_.is_bipartite()) {
       item.parity = ((item.anchor / puzzle.column_count) + (item.anchor % puzzle.column_count)) % 2;
     }
   }
-  for (CellIndex cell = 0; cell != bits.size(); ++cell) {
-    if (bits[cell] == 0) continue;
-    items_.push_back({.cells = bits[cell],
+  for (CellIndex cell = 0; cell != cell_bits_.size(); ++cell) {
+    if (cell_bits_[cell] == 0) continue;
+    items_.push_back({.cells = cell_bits_[cell],
                       .class_index = static_cast<std::uint16_t>(class_count_),
                       .anchor = cell});
-    all_cells_ |= bits[cell];
+    all_cells_ |= cell_bits_[cell];
     ++empty_count_;
   }
   std::ranges::stable_sort(items_, {},
                            [](const Item& item) { return find_first_cell(item.cells); });
   assign_count_fields(puzzle);
-  index_items(rules);
+  index_items();
+}
+
+CellSet ItemBoard::compute_cells(std::size_t class_index, CellIndex anchor) const {
+  CellSet cells = 0;
+  for (const int offset : rules_.get_cell_offsets(class_index))
+    cells |= cell_bits_[anchor + offset];
+  return cells;
 }
 
 void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
@@ -124,8 +128,8 @@ void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
   }
 }
 
-void ItemBoard::index_items(const RuleTable& rules) {
-  items_by_anchor_.assign(class_count_ + 1, std::vector(rules.get_cell_count(), kNoItem));
+void ItemBoard::index_items() {
+  items_by_anchor_.assign(class_count_ + 1, std::vector(rules_.get_cell_count(), kNoItem));
   for (ItemIndex index = 0; index != items_.size(); ++index) {
     const Item& item = items_[index];
     items_by_anchor_[item.class_index][item.anchor] = index;
@@ -134,7 +138,9 @@ void ItemBoard::index_items(const RuleTable& rules) {
   for (Item& item : items_) {
     if (!is_piece(item)) continue;
     for (const Direction direction : kStepDirections) {
-      const auto next = rules.take_step(item.class_index, item.anchor, direction);
+      auto next = rules_.take_step(item.class_index, item.anchor, direction);
+      while (next && !rules_.is_stop(item.class_index, *next))
+        next = rules_.take_step(item.class_index, *next, direction);
       if (next) item.steps[direction] = find_item(item.class_index, *next);
     }
   }

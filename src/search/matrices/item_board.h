@@ -33,10 +33,11 @@ struct Item {
   CellIndex anchor = 0;           // On the puzzle's board.
   // Under the step metric, a move changes this bit of its piece. Otherwise it is 0.
   std::uint8_t parity = 0;
-  std::array<ItemIndex, 4> steps{kNoItem, kNoItem, kNoItem, kNoItem};  // By Direction.
+  std::array<ItemIndex, 4> steps{kNoItem, kNoItem, kNoItem,
+                                 kNoItem};  // By Direction: the next stop.
 };
 
-// A puzzle as an exact cover of cells by items. Each class has only the placements that its pieces
+// A puzzle as an exact cover of cells by items. Each class has only the stops that its pieces
 // can reach on an otherwise empty board. Immutable.
 class ItemBoard {
  public:
@@ -46,6 +47,9 @@ class ItemBoard {
 
   [[nodiscard]] const std::vector<Item>& get_items() const { return items_; }
   [[nodiscard]] const Item& get_item(ItemIndex index) const { return items_[index]; }
+  [[nodiscard]] const RuleTable& get_rules() const { return rules_; }
+  // Returns the cells of any legal placement, without those that no piece can stop on.
+  [[nodiscard]] CellSet compute_cells(std::size_t class_index, CellIndex anchor) const;
   [[nodiscard]] CellSet get_all_cells() const { return all_cells_; }
   [[nodiscard]] ItemCounts get_all_counts() const { return all_counts_; }
   [[nodiscard]] int get_empty_count() const { return empty_count_; }
@@ -84,9 +88,11 @@ class ItemBoard {
 
  private:
   void assign_count_fields(const Puzzle& puzzle);
-  void index_items(const RuleTable& rules);
+  void index_items();
 
+  RuleTable rules_;
   std::size_t class_count_;
+  std::vector<CellSet> cell_bits_;            // By CellIndex.
   std::vector<std::uint16_t> piece_classes_;  // By index in a Position.
   std::vector<Item> items_;
   std::vector<std::vector<ItemIndex>> items_by_anchor_;

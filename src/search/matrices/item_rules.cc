@@ -68,15 +68,15 @@ std::vector<ItemMove> list_item_moves(const Puzzle& puzzle, const ItemBoard& boa
                                       std::span<const CoveredRegion> regions, ItemIndex source,
                                       std::size_t max_path_count) {
   struct Path {
-    ItemIndex end = 0;
+    CellIndex end = 0;
     CellSet swept_cells = 0;
     DirectionSet next_directions = 0;
   };
-  const CellSet source_cells = board.get_item(source).cells;
-  const CellSet shared_cells =
-      find_shared_cells(puzzle, board, regions, board.get_item(source).class_index);
-  std::map<ItemIndex, std::vector<CellSet>> sweeps_by_target;
-  std::vector<Path> paths{{source, source_cells, kAllDirections}};
+  const Item& item = board.get_item(source);
+  if (!board.is_piece(item)) return {};
+  const CellSet shared_cells = find_shared_cells(puzzle, board, regions, item.class_index);
+  std::map<CellIndex, std::vector<CellSet>> sweeps_by_anchor;
+  std::vector<Path> paths{{item.anchor, item.cells, kAllDirections}};
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if (index > max_path_count) {
       throw RepresentationError(
@@ -86,28 +86,33 @@ std::vector<ItemMove> list_item_moves(const Puzzle& puzzle, const ItemBoard& boa
     const Path path = paths[index];
     for (const Direction direction : kStepDirections) {
       if (((path.next_directions >> direction) & 1) == 0) continue;
-      const ItemIndex target = board.get_item(path.end).steps[direction];
-      if (target == kNoItem || target == source) continue;
-      const CellSet swept_cells =
-          (path.swept_cells & shared_cells) | source_cells | board.get_item(target).cells;
-      if (!can_sweep_cells(board, regions, board.get_item(source), swept_cells) ||
-          !insert_minimal_set(sweeps_by_target[target], swept_cells)) {
+      const auto end = board.get_rules().take_step(item.class_index, path.end, direction);
+      if (!end || end == item.anchor) continue;
+      const CellSet swept_cells = (path.swept_cells & shared_cells) | item.cells |
+                                  board.compute_cells(item.class_index, *end);
+      if (!can_sweep_cells(board, regions, item, swept_cells) ||
+          !insert_minimal_set(sweeps_by_anchor[*end], swept_cells)) {
         continue;
       }
       if (const DirectionSet next_directions = get_next_directions(puzzle.metric, direction))
-        paths.push_back({target, swept_cells, next_directions});
+        paths.push_back({*end, swept_cells, next_directions});
     }
   }
   const auto get_first_cells = [&](ItemIndex piece, CellSet swept_cells) {
     const CellSet cells = board.get_item(piece).cells;
     return swept_cells ^ (cells & (cells - 1));
   };
+  std::map<ItemIndex, std::vector<CellSet>> sweeps_by_target;
+  for (auto& [anchor, sweeps] : sweeps_by_anchor) {
+    const ItemIndex target = board.find_item(item.class_index, anchor);
+    if (target != kNoItem) sweeps_by_target.emplace(target, std::move(sweeps));
+  }
   std::vector<ItemMove> moves;
   for (const auto& [target, sweeps] : sweeps_by_target) {
     for (const CellSet swept_cells : sweeps) {
-      moves.push_back(
-          {swept_cells, get_first_cells(source, swept_cells) | get_first_cells(target, swept_cells),
-           source, target, swept_cells == (source_cells | board.get_item(target).cells)});
+      moves.push_back({swept_cells,
+                       get_first_cells(source, swept_cells) | get_first_cells(target, swept_cells),
+                       source, target, swept_cells == (item.cells | board.get_item(target).cells)});
     }
   }
   return moves;

@@ -31,7 +31,7 @@ struct Reduction {
   [[nodiscard]] std::uint32_t get_delay(const Position& position) const;
 };
 
-inline constexpr RuleSet kReductionRules = kBasicRules;
+inline constexpr RuleSet kReductionRules = kBlockedStepsRule;
 
 // Returns the reduction with the most anchors, if the puzzle has any. `anchors` has a
 // connected superset of those that each piece can reach.

@@ -69,10 +69,15 @@ class Generator {
     return complete_definition();
   }
 
-  PuzzleDefinition generate_lot(const LotFamily& family) && {
+  // The bits of `keys` select thin walls and stops.
+  PuzzleDefinition generate_lot(const LotFamily& family, unsigned keys) && {
+    has_rule_keys_ = keys != 0;
     draw_rules(/*is_parking=*/true);
+    if ((keys & 2) != 0 && definition_.metric == Metric::kStep) definition_.metric = Metric::kSlide;
     draw_grid(family.bounds);
     scatter_cars(draw_integer(family.min_covered_percent, family.max_covered_percent));
+    if ((keys & 1) != 0) draw_thin_walls();
+    if ((keys & 2) != 0) draw_stops();
     return complete_definition();
   }
 
@@ -409,6 +414,24 @@ PuzzleDefinition draw_until_accepted(std::uint64_t seed, const SizeBounds& bound
   }
 }
 
+Puzzle draw_random_lot(std::uint64_t seed, unsigned keys) {
+  constexpr std::array<LotFamily, 7> kFamilies{{{{4, 6, 4, 6}, 35, 65},
+                                                {{5, 6, 5, 7}, 50, 75},
+                                                {{3, 5, 6, 9}, 35, 70},
+                                                {{6, 8, 6, 8}, 68, 85},
+                                                {{1, 3, 10, 32}, 15, 50},
+                                                {{9, 15, 9, 15}, 90, 96},
+                                                {{3, 4, 20, 32}, 85, 94}}};
+  std::mt19937_64 random(seed);
+  const std::uint64_t max_positions = random() % 3 == 0 ? kMaxRandomPositionCount : 2000;
+  const std::uint64_t min_positions = random() % 12 == 0 ? 1 : max_positions / 20;
+  const LotFamily& family = kFamilies[seed % kFamilies.size()];
+  const auto draw_lot = [&] { return Generator(random()).generate_lot(family, keys); };
+  return resolve_puzzle(
+             draw_until_accepted(seed, {min_positions, max_positions, random() % 4}, draw_lot))
+      .puzzle;
+}
+
 }  // namespace
 
 PuzzleDefinition generate_random_definition(std::uint64_t seed, BoardSize size) {
@@ -436,22 +459,10 @@ Puzzle generate_random_rule_puzzle(std::uint64_t seed) {
   return resolve_puzzle(generate_random_rule_definition(seed)).puzzle;
 }
 
-Puzzle generate_random_lot(std::uint64_t seed) {
-  constexpr std::array<LotFamily, 7> kFamilies{{{{4, 6, 4, 6}, 35, 65},
-                                                {{5, 6, 5, 7}, 50, 75},
-                                                {{3, 5, 6, 9}, 35, 70},
-                                                {{6, 8, 6, 8}, 68, 85},
-                                                {{1, 3, 10, 32}, 15, 50},
-                                                {{9, 15, 9, 15}, 90, 96},
-                                                {{3, 4, 20, 32}, 85, 94}}};
-  std::mt19937_64 random(seed);
-  const std::uint64_t max_positions = random() % 3 == 0 ? kMaxRandomPositionCount : 2000;
-  const std::uint64_t min_positions = random() % 12 == 0 ? 1 : max_positions / 20;
-  const LotFamily& family = kFamilies[seed % kFamilies.size()];
-  const auto draw_lot = [&] { return Generator(random()).generate_lot(family); };
-  return resolve_puzzle(
-             draw_until_accepted(seed, {min_positions, max_positions, random() % 4}, draw_lot))
-      .puzzle;
+Puzzle generate_random_lot(std::uint64_t seed) { return draw_random_lot(seed, 0); }
+
+Puzzle generate_random_rule_lot(std::uint64_t seed) {
+  return draw_random_lot(seed, 1 + (seed % 3));
 }
 
 PuzzleDefinition generate_random_definition(std::uint64_t seed) {

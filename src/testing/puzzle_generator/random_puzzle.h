@@ -6,7 +6,7 @@
 #include "puzzle/puzzle.h"
 
 // Seeded random puzzles for tests. Together they use every key of the format and every metric, but
-// only generate_random_rule_definition has thin walls, stops, `carry` and the push metric. A
+// only the generate_random_rule_ functions have thin walls, stops, `carry` and the push metric. A
 // seed gives the same puzzle on every platform. Each has at most kMaxRandomPositionCount positions,
 // and most have 20 to 2,000.
 
@@ -32,6 +32,8 @@ Puzzle generate_random_puzzle(std::uint64_t seed);
 // Returns a parking puzzle with scattered cars, from sparse to nearly full, and up to 32 cells
 // long.
 Puzzle generate_random_lot(std::uint64_t seed);
+// The same with thin walls, stops or both.
+Puzzle generate_random_rule_lot(std::uint64_t seed);
 
 // Returns a puzzle with one or more of thin walls, stops, and `carry` or the push metric.
 PuzzleDefinition generate_random_rule_definition(std::uint64_t seed);

@@ -125,6 +125,16 @@ class BoardGenerator final : public MoveGenerator {
     });
   }
 
+  // Replaces each of `row_count` rows by its moves that end on stops, and returns their number.
+  template <typename Iterator>
+  std::size_t expand_moves(const Iterator& iterator, const BoardClass& board_class,
+                           const Pass& pass, std::size_t row_count) {
+    row_count = expand_sets(iterator, pass, row_count);
+    if (!board_class.has_non_stop_anchors) return row_count;
+    return remove_non_stop_moves<Board>(board_class, rows_.get_view(), pass.get_column_count(),
+                                        row_count);
+  }
+
   // The moves of a constant class lead far from the batch, and so from the filter's keys.
   [[nodiscard]] bool can_find_back_moves(std::size_t class_index) const {
     return previous_depth_ != nullptr &&
@@ -138,7 +148,9 @@ class BoardGenerator final : public MoveGenerator {
     const ColumnView edges = step_finder_.get_edges();
     std::size_t row_count = collect_positions<2>(pass, {edges, Board::skip_boards(edges, 1)});
     if (row_count == 0) return;
-    row_count = expand_sets(StepIterator<Board>{board_class.vertical.distance}, pass, row_count);
+    row_count = expand_moves(StepIterator<Board>{board_class.vertical.distance}, board_class, pass,
+                             row_count);
+    if (row_count == 0) return;
     const ColumnView rows = rows_.get_view();
     pass.encoder.append_successors(rows, row_count, batch_);
     if (!can_find_back_moves(class_index)) return;
@@ -161,7 +173,8 @@ class BoardGenerator final : public MoveGenerator {
       start_floods<Board>(layout_, board_class, shape, skips_single_steps, rows_.get_view(),
                           row_count);
     });
-    row_count = expand_sets(FloodIterator<Board>(board_class), pass, row_count);
+    row_count = expand_moves(FloodIterator<Board>(board_class), board_class, pass, row_count);
+    if (row_count == 0) return;
     pass.encoder.append_successors(rows_.get_view(), row_count, batch_);
     if (can_find_back_moves(class_index)) {
       batch_.remove_known_successors(row_count, *previous_depth_);

@@ -59,12 +59,14 @@ class FloodIterator {
 
   HWY_INLINE explicit FloodIterator(const BoardClass& board_class)
       : horizontal_edges_(Board::broadcast_board(board_class.horizontal.edges)),
+        vertical_edges_(Board::broadcast_board(board_class.vertical.edges)),
         vertical_distance_(board_class.vertical.distance) {}
 
   // Returns those `targets` that are one step from `anchor`. They must be anchors of the class.
   [[nodiscard]] HWY_INLINE Board find_neighbors(const Board& anchor, const Board& targets) const {
     return targets & (((anchor & horizontal_edges_) << 1) | ((anchor >> 1) & horizontal_edges_) |
-                      (anchor << vertical_distance_) | (anchor >> vertical_distance_));
+                      ((anchor & vertical_edges_) << vertical_distance_) |
+                      ((anchor >> vertical_distance_) & vertical_edges_));
   }
 
   HWY_INLINE WordVector advance_state(BoardPair<Board>& state, ColumnView rows,
@@ -85,8 +87,28 @@ class FloodIterator {
 
  private:
   Board horizontal_edges_;
+  Board vertical_edges_;
   int vertical_distance_;
 };
+
+// Removes the rows whose move ends on a non-stop anchor, and returns the number of the others.
+template <typename Board>
+HWY_NOINLINE std::size_t remove_non_stop_moves(const BoardClass& board_class, const ColumnView rows,
+                                               std::size_t column_count, std::size_t row_count) {
+  const Board non_stop_anchors = Board::broadcast_board(board_class.non_stop_anchors);
+  std::size_t kept_count = 0;
+  for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
+    const LaneSelection selection(
+        hn::And((Board::load_rows(rows, row) & non_stop_anchors).is_empty(),
+                hn::FirstN(kWordTag, row_count - row)));
+    for (std::size_t index = 0; index < column_count; ++index) {
+      KeyWord* const column = rows.get_column(index);
+      selection.store_lanes(load_words(column + row), column + kept_count);
+    }
+    kept_count += selection.get_count();
+  }
+  return kept_count;
+}
 
 // Returns the row and the column of the only cell of each board.
 template <typename Board>

@@ -151,7 +151,7 @@ void fill_anchor_gaps(BoardClass& board_class) {
 
 void assign_key_fields(BoardLayout& layout, int word_bit_limit) {
   std::vector<std::vector<int>> widths = choose_short_codes(layout);
-  prefer_empty_cell_list(layout, widths, word_bit_limit);
+  if (!layout.has_groups) prefer_empty_cell_list(layout, widths, word_bit_limit);
   if (!layout.is_bit_sliced) prefer_rank_lists(layout, widths, word_bit_limit);
   const KeyPacking packing = pack_classes(layout, widths, word_bit_limit);
   layout.key_word_count = packing.word_count;

@@ -136,6 +136,7 @@ class BoardPlanner {
         regions_(find_regions(puzzle, anchors)) {
     layout_.piece_anchors = anchors;
     layout_.metric = puzzle.metric;
+    layout_.has_groups = rules.uses_rule(kGroupRules);
     layout_.goal_tree = create_goal_tree(puzzle.goals);
     crop_board();
   }
@@ -159,8 +160,7 @@ class BoardPlanner {
       for (const Region& region : regions_[index]) add_class(index, region);
     }
     // With one empty cell, the only step that can follow a step of the same piece is its reverse.
-    if (layout_.count_empty_cells() == 1 && !rules_.uses_rule(kGroupRules))
-      layout_.metric = Metric::kStep;
+    if (layout_.count_empty_cells() == 1 && !layout_.has_groups) layout_.metric = Metric::kStep;
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
     if (!layout_.is_bit_sliced) {
@@ -234,9 +234,12 @@ class BoardPlanner {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);
       board_class.anchors.set_bit(bit);
+      if (!rules_.is_stop(class_index, get_cell_index(anchor)))
+        board_class.non_stop_anchors.set_bit(bit);
       for (const int offset : board_class.shape.offsets) layout_.floor.set_bit(bit + offset);
     }
     board_class.reachable_anchors = board_class.anchors;
+    board_class.has_non_stop_anchors = board_class.non_stop_anchors != Bitboard{};
     board_class.horizontal = plan_axis(class_index, anchors, kRight, board_class);
     board_class.vertical = plan_axis(class_index, anchors, kDown, board_class);
   }
@@ -291,6 +294,7 @@ class BoardPlanner {
     const auto can_merge = [](const BoardClass& group, const BoardClass& next) {
       return group.identical_pieces.count == 1 && next.identical_pieces.count == 1 &&
              group.shape.offsets == next.shape.offsets && group.anchors == next.anchors &&
+             group.non_stop_anchors == next.non_stop_anchors &&
              group.horizontal.edges == next.horizontal.edges &&
              group.vertical.edges == next.vertical.edges &&
              group.rank_fields.back().word_index == next.rank_fields.back().word_index;
@@ -364,8 +368,7 @@ BoardLayout choose_layout(const Puzzle& puzzle, const RuleTable& rules,
     return BoardPlanner(planner).plan_layout(variant);
   };
   const bool is_large = planner.get_cell_count() > kMaxOneWordCellCount;
-  if (!rules.is_supported_by(kBitboardGeneratorRules) ||
-      (is_large && !planner.fits_two_word_boards()))
+  if (!rules.is_supported_by(kBoardGeneratorRules) || (is_large && !planner.fits_two_word_boards()))
     return plan_variant(LayoutVariant::kBitSliced);
   BoardLayout layout = plan_variant(LayoutVariant::kBitboard);
   if (layout.key_word_count > 1) {

@@ -68,7 +68,9 @@ struct BoardClass {
   std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
 
   Bitboard reachable_anchors;  // The union of its piece_anchors.
-  // A superset of those. The rank of an anchor is its index in `anchor_bits`.
+  Bitboard non_stop_anchors;   // Those of them that a move can only pass.
+  bool has_non_stop_anchors = false;
+  // A superset of reachable_anchors. The rank of an anchor is its index in `anchor_bits`.
   Bitboard anchors;
   std::vector<int> anchor_bits;
 
@@ -112,6 +114,8 @@ struct BoardLayout {
   int row_stride = 0;
   // Selects sliced_generator.cc, whose bitmaps have a bit for covered cells too.
   bool is_bit_sliced = false;
+  // No vector generator supports groups. The keys are then bit-sliced, without empty_cell_fields.
+  bool has_groups = false;
   std::size_t key_word_count = 1;
   PrefixHash prefix_hash;
   std::size_t piece_count = 0;
@@ -151,11 +155,10 @@ struct BoardLayout {
   [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;
 };
 
-// The flood fill of the bitboard generator ignores the vertical edges.
-inline constexpr RuleSet kBitboardGeneratorRules = kBasicRules;
-inline constexpr RuleSet kSlicedGeneratorRules = kBlockedStepsRule;
+// Of the bitboard and the bit-sliced generators.
+inline constexpr RuleSet kBoardGeneratorRules = kBlockedStepsRule | kStopsRule;
 
-// The layout is bit-sliced if `rules` exceed kBitboardGeneratorRules. Its keys suit every rule.
+// The layout is bit-sliced if `rules` exceed kBoardGeneratorRules.
 BoardLayout plan_board_layout(const Puzzle& puzzle, const RuleTable& rules, int word_bit_limit);
 
 // A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.

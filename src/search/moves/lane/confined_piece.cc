@@ -91,10 +91,4 @@ std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle, const Rule
   return pieces;
 }
 
-std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle) {
-  const RuleTable rules(puzzle);
-  if (!rules.is_supported_by(kLabelRules)) return {};
-  return list_confined_pieces(puzzle, rules);
-}
-
 }  // namespace neroli

@@ -22,9 +22,4 @@ struct ConfinedPiece {
 // The result is empty if some piece is not confined to a lane.
 std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle, const RuleTable& rules);
 
-inline constexpr RuleSet kLabelRules = kBasicRules;
-
-// The same for lane labels. The result is also empty if the puzzle's rules exceed kLabelRules.
-std::vector<ConfinedPiece> list_confined_pieces(const Puzzle& puzzle);
-
 }  // namespace neroli

@@ -14,14 +14,15 @@ namespace {
 // The anchors of a group's pieces.
 using State = std::vector<int>;
 
-// Returns each of `states` with each anchor of `next` that is `min_distance` or more past its end.
-std::vector<State> extend_states(const std::vector<State>& states, const ConfinedPiece& next,
-                                 int min_distance) {
+// Returns each of `states` with each stop of `next` that is `min_distance` or more past its end.
+std::vector<State> extend_states(const RuleTable& rules, const std::vector<State>& states,
+                                 const ConfinedPiece& next, int min_distance) {
   std::vector<State> extended_states;
   for (const State& state : states) {
     const int first = std::max(next.first_anchor, state.empty() ? 0 : state.back() + min_distance);
     for (int anchor = first; anchor <= next.last_anchor; anchor += next.piece.cell_stride) {
-      extended_states.emplace_back(state).push_back(anchor);
+      if (rules.is_stop(next.piece.class_index, anchor))
+        extended_states.emplace_back(state).push_back(anchor);
     }
   }
   return extended_states;
@@ -29,12 +30,12 @@ std::vector<State> extend_states(const std::vector<State>& states, const Confine
 
 // Removes as many pieces from the front of `pieces` as fit in one group: none if the first does
 // not.
-LaneGroup take_group(std::span<const ConfinedPiece>& pieces) {
+LaneGroup take_group(const RuleTable& rules, std::span<const ConfinedPiece>& pieces) {
   std::vector<State> states{{}};
   std::size_t count = 0;
   for (; count < pieces.size() && pieces[count].piece.lane == pieces[0].piece.lane; ++count) {
-    std::vector<State> extended_states =
-        extend_states(states, pieces[count], count == 0 ? 0 : pieces[count - 1].get_extent());
+    std::vector<State> extended_states = extend_states(
+        rules, states, pieces[count], count == 0 ? 0 : pieces[count - 1].get_extent());
     if (extended_states.size() > kMaxStateCount) break;
     states = std::move(extended_states);
   }
@@ -66,7 +67,8 @@ const LanePiece* find_moved_piece(const LaneGroup& group, std::size_t source,
   return metric == Metric::kStep && distance != piece.cell_stride ? nullptr : &piece;
 }
 
-// Fills `moves`, and lists every cell that the group can cover, with its CellIndex as the index.
+// Fills `moves`, and lists every cell that the group can cover or pass, with its CellIndex as the
+// index.
 void build_tables(LaneGroup& group, Metric metric) {
   std::map<int, SharedCell> cells;
   for (std::size_t source = 0; source < group.state_count; ++source) {
@@ -142,10 +144,10 @@ void index_pieces(LaneLayout& layout) {
       layout.pieces_by_lane.emplace_back(group, piece);
     }
   }
-  // State 0 has every piece at its first anchor, and these are in lane order.
+  // The groups, and the pieces of each, are in lane order.
   std::ranges::sort(layout.pieces_by_lane, {}, [&](const auto& indices) {
     const LanePiece& piece = layout.groups[indices.first].pieces[indices.second];
-    return std::tuple(piece.class_index, piece.lane, piece.anchors[0]);
+    return std::tuple(piece.class_index, piece.lane, indices);
   });
 }
 
@@ -176,7 +178,7 @@ std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, const RuleTable
     layout.class_piece_counts.push_back(piece_class.pieces.size());
   }
   for (std::span<const ConfinedPiece> remaining_pieces = pieces; !remaining_pieces.empty();) {
-    LaneGroup& group = layout.groups.emplace_back(take_group(remaining_pieces));
+    LaneGroup& group = layout.groups.emplace_back(take_group(rules, remaining_pieces));
     if (group.pieces.empty()) return std::nullopt;
     build_tables(group, puzzle.metric);
   }

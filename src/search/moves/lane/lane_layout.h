@@ -82,11 +82,11 @@ struct LaneLayout {
   [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;
 };
 
-// A blocked step ends a piece's interval of anchors.
-inline constexpr RuleSet kLaneGeneratorRules = kBlockedStepsRule;
+// A blocked step ends a piece's interval of anchors, and a state has only stops.
+inline constexpr RuleSet kLaneGeneratorRules = kBlockedStepsRule | kStopsRule;
 
 // Returns nothing if `rules` exceed kLaneGeneratorRules, or if some piece is not confined to a lane
-// or has over kMaxStateCount anchors.
+// or has over kMaxStateCount stops.
 std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, const RuleTable& rules,
                                            int word_bit_limit);
 

@@ -24,7 +24,7 @@ namespace neroli::HWY_NAMESPACE {
 // A move of one piece, in all keys of the batch in which it is legal.
 struct SlicedMove {
   StoredMask keys;
-  // Those of `keys` in which the move may not be omitted.
+  // Those of `keys` in which the move may not be omitted. Empty if `destination` is not a stop.
   StoredMask required_keys;
   int source;  // In the `piece` metric, valid only if the piece has one placement.
   int destination;
@@ -88,6 +88,7 @@ class SlicedMoveFinder {
       }
       toggle_sources(sources, movable_keys);
     }
+    if (board_class_->has_non_stop_anchors) omit_non_stop_moves();
     return get_moves();
   }
 
@@ -230,6 +231,14 @@ class SlicedMoveFinder {
           }
           moves_.count += output - first;
         });
+  }
+
+  // The moves stay listed, because record_back_moves needs the cells that a back move passes.
+  void omit_non_stop_moves() {
+    for (SlicedMove& move : get_moves()) {
+      if (board_class_->non_stop_anchors.has_bit(move.destination))
+        store_mask(create_empty_mask(), move.required_keys);
+    }
   }
 
   // A later step of a move can enter the cells of its source.
