@@ -3,7 +3,7 @@
 ## Problem
 
 The [rule keys](rule-keys.md) ran on a scalar generator that allocated per successor: 1.3 million positions of the Heart puzzle took
-about 30 CPU seconds. Thin walls had only the lane and bit-sliced generators. Neither bit matrices nor labels took any of the keys.
+15 to 18 s on two cores. Thin walls had only the lane and bit-sliced generators. Neither bit matrices nor labels took any of the keys.
 
 ## Decision
 
@@ -43,3 +43,6 @@ skips, so it misnumbered the later cars. The intervals now leave room for the la
 
 **That state 0 of each lane group lists the cars in lane order.** With stops it does not, and the keys confused identical cars. About
 one random lot in 1,000 showed it, as a solution that could not be traced.
+
+**That the scalar generator kept 255 tiles on 32×32 cells at depth 0 with `--solution-only`.** The displayed depth still stays for 18 s,
+and it does under `slide` too. Hashing, sorting and encoding the wide keys take more time than the generator.
