@@ -2,7 +2,7 @@
 
 **Problem.** Matrices cost a quarter of single positions on one core. The goal was to keep that gain on 64 machines:
 `sliding-step-40g` in 18 s instead of 50. **It was not reached.** Matrices tie with positions at 24 to 64 machines,
-so `auto` keeps positions beyond 24.
+so `auto` kept positions beyond 24. [band-migration.md](band-migration.md) has the design that replaced this one.
 
 All figures are single runs on one-core virtual machines whose speeds differ by up to 2 times. Their network is a tunnel
 that runs on the same core: a byte costs 25 to 35 ns per hop. Every completed run was exact.

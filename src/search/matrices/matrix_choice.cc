@@ -259,8 +259,8 @@ bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> hi
 // Matrices send more bytes than positions, and a band has one owner. The share of the moves that
 // leave a machine grows ever more slowly. journal/distributed-matrices.md has the measurements.
 bool can_matrices_use_machines(const MatrixPlan& plan, std::size_t machine_count) {
-  constexpr double kPositionsPerMachinePair = 3e6;
-  constexpr double kMaxPositionsPerMachine = 2e8;
+  constexpr double kPositionsPerMachinePair = 0.75e6;
+  constexpr double kMaxPositionsPerMachine = 1e8;
   constexpr double kPositionsPerLineAndPeer = 9;
   const auto peer_count = static_cast<double>(machine_count - 1);
   const double position_count = plan.graph.count_words();

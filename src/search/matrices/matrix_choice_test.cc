@@ -73,7 +73,7 @@ TEST(MatrixChoiceTest, MoreMachinesNeedALargerDesign) {
     return can_matrices_use_machines(*choose_matrix_plan(puzzle, get_matrix_plan_limits(1U << 30)),
                                      machine_count);
   };
-  EXPECT_TRUE(can_use_machines("sliding-step-2g", 9));
+  EXPECT_TRUE(can_use_machines("trays/tray-3-1-step", 32));
   EXPECT_FALSE(can_use_machines("sliding-step-2g", 64));
   EXPECT_TRUE(can_use_machines("sliding-step-40g", 64));
   EXPECT_TRUE(can_use_machines("large/stairwell-piece", 600));
