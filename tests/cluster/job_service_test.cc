@@ -68,6 +68,24 @@ TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobHaveOneSearchAndOneSubmissionT
   }
 }
 
+TEST(JobServiceTest, ManyConcurrentSubmissionsOfOneJobSucceedOnASlowNetwork) {
+  constexpr NodeId kNodeCount = 30;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    TestCluster cluster(kNodeCount, seed);
+    cluster.simulator.get_network().set_message_hook(
+        [](simulation::Message&) { return simulation::MessageAction{.extra_delay = 20ms}; });
+    std::size_t success_count = 0;
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      cluster.get_service(node).submit_jobs(
+          {{"name", "held", "key", {}}}, SIZE_MAX,
+          [&](const auto& result) { success_count += get_error(result) ? 0 : 1; });
+      cluster.simulator.run_for(seed * 1ms);
+    }
+    cluster.simulator.run_for(10s);
+    EXPECT_EQ(success_count, kNodeCount) << "seed=" << seed;
+  }
+}
+
 TEST(JobServiceTest, ResubmissionToALaggingNodeKeepsTheJobWithOrWithoutACoordinator) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     TestCluster cluster(5, seed);

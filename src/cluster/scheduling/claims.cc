@@ -13,6 +13,8 @@ constexpr Duration kClaimTimeout = std::chrono::seconds(1);
 constexpr Duration kBallotRetryPeriod = std::chrono::seconds(3);
 constexpr Duration kMinClaimBackoff = std::chrono::milliseconds(2);
 constexpr Duration kMaxClaimBackoff = std::chrono::milliseconds(200);
+// Below kBallotRetryPeriod, so that a ballot whose competitor has failed is still repeated.
+constexpr Duration kMaxBallotBackoff = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -26,6 +28,15 @@ std::vector<JobId> Claims::Operation::list_claimed_ids() const {
 bool Claims::Operation::has_foreign_time(const Record& record) const {
   const auto found = claimed_times.find(record->id);
   return found != claimed_times.end() && found->second != record->submitted_at_us;
+}
+
+bool Claims::Operation::has_any_foreign_time() const {
+  return std::ranges::any_of(records, std::bind_front(&Operation::has_foreign_time, this));
+}
+
+bool Claims::Operation::is_ballot_due(TimePoint now) const {
+  const Duration owner_wait = has_any_foreign_time() ? kClaimTimeout / 2 : Duration{};
+  return !are_times_chosen && now >= next_ballot_time + owner_wait;
 }
 
 void Claims::Operation::apply_records(const std::vector<Record>& committed_records) {
@@ -60,8 +71,9 @@ void Claims::claim_records(std::vector<Record> records, RecordsCallback callback
 
 // The read follows the promises, so it finds any time that a lower ballot can still choose.
 void Claims::run_ballot(const OperationPointer& operation) {
+  operation->ballot_start_time = context_.environment.clock->get_time();
   promises_.acquire_promises(operation->list_claimed_ids(), [=, this](auto ballot) {
-    if (!ballot) return finish_or_retry(operation);
+    if (!ballot) return handle_lost_ballot(operation);
     commit_claims(operation, std::nullopt, [=, this] { write_claims(operation, *ballot); });
   });
 }
@@ -70,10 +82,25 @@ void Claims::run_ballot(const OperationPointer& operation) {
 void Claims::write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot) {
   commit_claims(operation, ballot.term, [=, this] {
     promises_.confirm_promises(ballot, operation->list_claimed_ids(), [=, this](auto confirmed) {
+      // The submission whose times are claimed does not back off, because the others wait for it.
+      if (!confirmed && operation->has_any_foreign_time()) return handle_lost_ballot(operation);
       operation->are_times_chosen = confirmed.has_value();
       finish_or_retry(operation);
     });
   });
+}
+
+// The competing ballot needs about as long as this one, and each further loss suggests more
+// competitors. With a backoff that ignores either, they preempt each other until all are refused.
+void Claims::handle_lost_ballot(const OperationPointer& operation) {
+  const TimePoint now = context_.environment.clock->get_time();
+  const Duration ballot_duration = std::max(now - operation->ballot_start_time, kMinClaimBackoff);
+  operation->ballot_backoff =
+      std::min(4 * std::max(operation->ballot_backoff, ballot_duration), kMaxBallotBackoff);
+  const Duration min_delay = operation->ballot_backoff / 4;
+  operation->next_ballot_time =
+      now + min_delay + Duration(context_.environment.generate_random() % (3 * min_delay).count());
+  finish_or_retry(operation);
 }
 
 void Claims::commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
@@ -95,12 +122,11 @@ void Claims::commit_claims(const OperationPointer& operation, std::optional<std:
 // not arrive, this submission takes its time.
 void Claims::finish_or_retry(const OperationPointer& operation) {
   const Duration elapsed = context_.environment.clock->get_time() - operation->start_time;
-  const auto has_foreign_time = std::bind_front(&Operation::has_foreign_time, operation.get());
   if (operation->claimed_times.empty() ||
       (operation->are_times_chosen &&
-       (elapsed > kClaimTimeout || std::ranges::none_of(operation->records, has_foreign_time)))) {
+       (elapsed > kClaimTimeout || !operation->has_any_foreign_time()))) {
     for (Record& record : operation->records) {
-      if (!has_foreign_time(record)) continue;
+      if (!operation->has_foreign_time(record)) continue;
       stored::JobRecord fields = parse_fields(*record);
       fields.set_submitted_at_us(operation->claimed_times.at(record->id));
       record = encode_record(std::move(fields), record->version.state);
@@ -112,7 +138,8 @@ void Claims::finish_or_retry(const OperationPointer& operation) {
   const Duration delay(context_.environment.generate_random() % operation->backoff.count());
   context_.timers.run_after(delay, [=, this] {
     commit_claims(operation, std::nullopt, [=, this] {
-      operation->are_times_chosen ? finish_or_retry(operation) : run_ballot(operation);
+      operation->is_ballot_due(context_.environment.clock->get_time()) ? run_ballot(operation)
+                                                                       : finish_or_retry(operation);
     });
   });
 }

@@ -32,11 +32,17 @@ class Claims {
     std::map<JobId, std::int64_t> claimed_times{};
     bool are_times_chosen = false;
     TimePoint start_time{};
-    Duration backoff{};
+    TimePoint ballot_start_time{};
+    TimePoint next_ballot_time{};  // Until then, a lost ballot is followed only by reads.
+    Duration ballot_backoff{};     // The upper bound of the last delay before a ballot.
+    Duration backoff{};            // Between reads.
 
     [[nodiscard]] std::vector<JobId> list_claimed_ids() const;
     // Returns true if the job of `record` is claimed with the time of another submission.
     [[nodiscard]] bool has_foreign_time(const Record& record) const;
+    [[nodiscard]] bool has_any_foreign_time() const;
+    // A submission whose job is claimed with another's time lets that one repeat its ballot first.
+    [[nodiscard]] bool is_ballot_due(TimePoint now) const;
     // Applies the job records and claim records of a read or a write. Skips null elements.
     void apply_records(const std::vector<Record>& committed_records);
   };
@@ -48,6 +54,7 @@ class Claims {
   // calls `continue_claim`, unless no claimed job remains or no majority has answered.
   void commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
                      const std::function<void()>& continue_claim);
+  void handle_lost_ballot(const OperationPointer& operation);
   void finish_or_retry(const OperationPointer& operation);
 
   RecordContext context_;
