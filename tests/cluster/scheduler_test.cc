@@ -36,6 +36,17 @@ TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
   }
 }
 
+// A driver starts only a few searches at once, and takes part in each of their rounds.
+TEST(SchedulerTest, GivesEachChosenDriverAnEqualPartOfASmallPack) {
+  TestCluster cluster(120);
+  get_value(cluster.submit_jobs(7, create_pack("held", 20)));
+  cluster.wait_for_search_count(20);
+  std::map<NodeId, std::size_t> job_counts;
+  for (const StartedSearch& search : cluster.searches) ++job_counts[search.node_id];
+  EXPECT_EQ(job_counts.size(), 10);
+  for (const auto& [driver_id, count] : job_counts) EXPECT_EQ(count, 2) << "driver=" << driver_id;
+}
+
 TEST(SchedulerTest, AwaitedSmallJobSharesOneWriteWithItsSubmission) {
   for (const std::size_t node_count : {1, 3}) {
     SCOPED_TRACE(node_count);

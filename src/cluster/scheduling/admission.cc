@@ -20,8 +20,8 @@ namespace {
 constexpr Duration kMaxSubmissionDelay = std::chrono::milliseconds(25);
 constexpr Duration kAdmissionRetryDelay = std::chrono::milliseconds(250);
 // A driver gets blocks of consecutive jobs, so that a batch of its results rewrites few pages of
-// each job store.
-constexpr std::size_t kJobsPerBlock = 16;
+// each job store. The blocks are smaller if a chosen driver would otherwise get no job.
+constexpr std::size_t kMaxJobsPerBlock = 16;
 
 bool has_requested_fields(const JobOptions& source, const JobOptions& requested) {
   return (source.find_hardest_start || !requested.find_hardest_start) &&
@@ -229,6 +229,8 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
   const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
   const std::size_t queued_bytes = assignments_.get_byte_count() + claiming_byte_count_;
   const std::size_t max_byte_count = assignments_.get_max_byte_count();
+  const std::size_t block_size =
+      std::clamp<std::size_t>(batch->submissions.size() / drivers.size(), 1, kMaxJobsPerBlock);
   std::vector<std::size_t> refused_indices;
   for (std::size_t index = 0; index < batch->submissions.size(); ++index) {
     const JobId& id = batch->ids[index];
@@ -241,7 +243,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
       continue;
     }
     new_records.push_back(
-        create_record(*batch, index, id, drivers[job_count / kJobsPerBlock % drivers.size()]));
+        create_record(*batch, index, id, drivers[job_count / block_size % drivers.size()]));
     if (new_records.back()->version.state != RecordState::kSubmitted) continue;
     const std::size_t job_bytes = estimate_queued_bytes(*new_records.back());
     // An empty queue takes a job of any size.
