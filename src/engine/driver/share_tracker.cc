@@ -10,6 +10,12 @@
 #include "runtime/roster.h"
 
 namespace neroli {
+namespace {
+
+// The shares of jobs that start together settle within this time.
+constexpr Duration kMinShareChangeDelay = std::chrono::milliseconds(50);
+
+}  // namespace
 
 bool needs_share_to_widen(const wire::SearchState& state) {
   return state.width() <= 1 && state.share_size() <= 1;
@@ -62,6 +68,7 @@ void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
     if (state.members_size() > 1 && needs_share_to_widen(state)) directives.set_max_width(1);
     return;
   }
+  first_share_time_ = first_share_time_.value_or(now);
   directives.set_share_size(share_->machine_ids.size());
   std::vector<NodeId> member_ids = list_member_node_ids(state);
   for (const auto& member : directives.added_members()) member_ids.push_back(member.node_id());
@@ -83,7 +90,10 @@ void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
     return;
   }
   mismatch_time_ = mismatch_time_.value_or(now);
-  if (usable_count > 0 && now - *mismatch_time_ < tuning_.share_change_delay) return;
+  // A young search has little to move. In a burst of jobs, the first shares are soon revoked.
+  const Duration delay = std::min(tuning_.share_change_delay,
+                                  kMinShareChangeDelay + (*mismatch_time_ - *first_share_time_));
+  if (usable_count > 0 && now - *mismatch_time_ < delay) return;
   if (is_fragmented) return directives.set_requests_suspension(true);
   max_width_ = granted_width;
   directives.set_max_width(max_width_);

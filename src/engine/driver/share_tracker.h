@@ -48,6 +48,7 @@ class ShareTracker {
   std::uint32_t max_width_ = UINT32_MAX;  // Of the last directives.
   bool is_driver_idle_ = false;
   bool exceeds_table_budget_ = false;
+  std::optional<TimePoint> first_share_time_;
   std::optional<TimePoint> mismatch_time_;  // Since then, the members have not fitted the share.
 };
 

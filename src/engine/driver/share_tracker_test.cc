@@ -19,6 +19,29 @@ TEST(ShareTrackerTest, AWideningThatWasAlreadyPlannedDoesNotRaiseTheLimit) {
   }
 }
 
+TEST(ShareTrackerTest, KeepsRevokedMachinesForAboutItsAgeUpToTheShareChangeDelay) {
+  using namespace std::chrono_literals;
+  const SearchTuning tuning;
+  for (const auto& [age, delay] :
+       {std::pair{0ms, 50ms}, std::pair{500ms, 550ms}, std::pair{60'000ms, 2000ms}}) {
+    ShareTracker tracker(tuning);
+    wire::SearchState state;
+    state.set_width(4);
+    for (NodeId node_id = 0; node_id < 4; ++node_id) state.add_members()->set_node_id(node_id);
+    const auto get_max_width = [&](Duration time) {
+      wire::RoundSummary directives;
+      tracker.add_directives(state, TimePoint() + time, directives);
+      return directives.max_width();
+    };
+    tracker.set_share({{0, 1, 2, 3}, ""});
+    EXPECT_EQ(get_max_width({}), 4);
+    tracker.set_share({{0, 1}, ""});
+    EXPECT_EQ(get_max_width(age), 4) << "age_ms=" << age.count();
+    EXPECT_EQ(get_max_width(age + delay - 1ms), 4) << "age_ms=" << age.count();
+    EXPECT_EQ(get_max_width(age + delay), 2) << "age_ms=" << age.count();
+  }
+}
+
 TEST(ShareTrackerTest, WithoutAShareLimitsOnlyASearchThatHadAtMostOneMachine) {
   const SearchTuning tuning;
   ShareTracker tracker(tuning);
