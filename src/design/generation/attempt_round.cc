@@ -41,7 +41,7 @@ std::vector<Cards> run_attempt_round(const AttemptRound& round, const GeneratorO
                                         attempt_stop.get_token());
 
       lock.lock();
-      if (attempt_stop.stop_requested() || !round.is_successful(cards)) continue;
+      if (successful_tasks[search_index] < task || !round.is_successful(cards)) continue;
       results[search_index] = std::move(cards);
       successful_tasks[search_index] = task;
       for (std::size_t index = 0; index < running_tasks.size(); ++index) {

@@ -44,7 +44,7 @@ void validate_design(const Puzzle& design);
 // Returns the limits of a search of one card, within kMaxAttemptBytes.
 LocalSearchLimits create_card_limits(std::uint64_t max_positions, std::stop_token stop_token);
 
-// The result is arbitrary after a stop request. Precondition: the rules or the design are valid.
+// A stop request can leave fewer or easier cards. Precondition: the rules or the design are valid.
 Cards run_attempt(const LotAttempt& attempt, const std::stop_token& stop_token);
 Cards run_attempt(const TrayAttempt& attempt, const std::stop_token& stop_token);
 Cards run_card_attempt(const CardAttempt& attempt, const std::stop_token& stop_token);

@@ -13,6 +13,8 @@ namespace {
 // The fixed costs of a search, in searched positions.
 constexpr std::uint64_t kWorkPerDesign = 1000;
 constexpr std::uint64_t kWorkPerDepth = 50;
+// A position takes this many times as long if pieces can move in groups.
+constexpr std::uint64_t kGroupWorkFactor = 12;
 // kWorkPerDesign applies to each such multiple of the number of cells times that of classes.
 constexpr std::size_t kPlacementsPerDesign = 512;
 
@@ -77,7 +79,9 @@ DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
   LocalSearch search(space, limits_);
   std::vector<KeyWord> goal_keys = collect_goal_keys(search);
   const std::uint64_t position_count = search.get_position_count();
-  const std::uint64_t search_work_count = position_count * space->get_key_word_count();
+  const std::uint64_t search_work_count =
+      position_count * space->get_key_word_count() *
+      (puzzle.can_carry || puzzle.metric == Metric::kPush ? kGroupWorkFactor : 1);
   work_count_ += search_work_count;
   const bool avoids_gates =
       gate_rule_ == GateRule::kKeepEmpty && std::ranges::count(puzzle.terrain, Terrain::kGate) > 0;

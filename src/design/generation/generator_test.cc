@@ -54,7 +54,7 @@ TEST(LotGeneratorTest, ReturnsALotThatFinishedBeforeTheEarlierAttempts) {
        .thread_count = 8,
        .stop_token = stop_source.get_token(),
        .on_puzzle = [&](const GeneratedPuzzle&) { stop_source.request_stop(); }});
-  ASSERT_EQ(lots.size(), 1U);
+  ASSERT_FALSE(lots.empty());
   EXPECT_LE(lots[0].optimal_moves, 38U);
 }
 
@@ -80,6 +80,17 @@ void expect_card_of_design(const ParsedPuzzle& design, const GeneratedPuzzle& ca
   for (const auto& [label, rules] : map_labels_to_rules(defined)) {
     EXPECT_EQ(rules, expected_rules.at(label)) << label;
   }
+}
+
+TEST(TrayGeneratorTest, KeepsTheCardsOfAnInterruptedAttempt) {
+  const Puzzle design = resolve_puzzle({.start = "Ta\n..", .goals = {"..\n.T"}}).puzzle;
+  std::stop_source stop_source;
+  GeneratorOptions options{.puzzle_count = 5, .stop_token = stop_source.get_token()};
+  options.run_attempt = [&](std::size_t, const CardAttempt& attempt, const std::stop_token&) {
+    stop_source.request_stop();
+    return run_card_attempt(attempt, {});
+  };
+  EXPECT_EQ(generate_tray_cards(design, options).size(), 2U);
 }
 
 TEST(TrayAttemptTest, CardsOfRandomDesignsHaveTheirRulesAndTheStatedMoveCount) {

@@ -12,8 +12,10 @@ constexpr std::size_t kTrayAttemptsPerRound = 32;
 // Attempts take turns. A low limit visits more components, and a high one serves a roomy tray.
 constexpr auto kPositionLimits =
     std::to_array<std::uint64_t>({kMaxCardPositions, 300'000, 50'000, 10'000});
-// Unless min_moves is greater, the easiest card aims at the hardest card's moves divided by this.
+// The easiest card aims at the hardest card's moves divided by this, or lower if move counts would
+// repeat, but not below kMinTargetMoves or min_moves.
 constexpr std::uint64_t kGradeRatio = 10;
+constexpr std::uint64_t kMinTargetMoves = 3;
 
 // The known components with their hardest starts, by move count and then in the order of discovery.
 using ComponentPool = std::multimap<std::uint64_t, GeneratedPuzzle>;
@@ -46,6 +48,17 @@ std::optional<GeneratedPuzzle> take_card(ComponentPool& pool, std::uint64_t min_
   return std::move(pool.extract(std::prev(end)).mapped());
 }
 
+// Hard components are scarce, so the missing cards share the range below the last of `cards`.
+std::uint64_t choose_next_target(const Cards& cards, const GeneratorOptions& options) {
+  const std::uint64_t last_moves = cards.back().optimal_moves;
+  const std::uint64_t missing_count = options.puzzle_count - cards.size();
+  const std::uint64_t graded_moves = std::min(cards.front().optimal_moves / kGradeRatio,
+                                              last_moves - std::min(last_moves, missing_count));
+  const std::uint64_t least_moves =
+      std::min(last_moves, std::max({graded_moves, kMinTargetMoves, options.min_moves}));
+  return last_moves - ((last_moves - least_moves + (missing_count / 2)) / missing_count);
+}
+
 // Returns the best pack of `pool`, descending by move count.
 Cards select_pack(ComponentPool pool, const GeneratorOptions& options) {
   Cards cards;
@@ -59,14 +72,9 @@ Cards select_pack(ComponentPool pool, const GeneratorOptions& options) {
     // Only components whose easy starts cover a gate remain, or none.
     if (!card) card = take_card(pool, options.min_moves, options.max_moves);
     if (!card) break;
-    const std::uint64_t move_count = card->optimal_moves;
     cards.push_back(std::move(*card));
     if (cards.size() == options.puzzle_count) break;
-    // Hard components are scarce, so the remaining cards share what is left of the range.
-    const std::uint64_t least_target =
-        std::min(move_count, std::max(options.min_moves, cards[0].optimal_moves / kGradeRatio));
-    const std::size_t missing_count = options.puzzle_count - cards.size();
-    target = move_count - ((move_count - least_target + (missing_count / 2)) / missing_count);
+    target = choose_next_target(cards, options);
   }
   return cards;
 }
