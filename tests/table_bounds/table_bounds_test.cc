@@ -92,7 +92,11 @@ void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
     const std::vector<MoveBound> bounds = evaluate_positions(*space, *bound, graph->positions);
     ASSERT_NO_FATAL_FAILURE(verify_bounds(*graph, bounds, bound->is_consistent()));
     if (seed % 5 == 0) {
-      const auto rebuilt = family->build_bound(level, 0, create_reversed_context());
+      const auto build_level = [&](const ParallelContext& context) {
+        return family->build_bound(level, 0, context);
+      };
+      const auto rebuilt =
+          seed % 10 == 0 ? build_level(create_reversed_context()) : build_with_stops(build_level);
       ASSERT_EQ(evaluate_positions(*space, *rebuilt, graph->positions), bounds);
     }
     if (seed % 5 == 1) verify_vector_targets(*space, *bound, graph->positions, bounds);

@@ -81,7 +81,7 @@ bool verify_floors(const AbstractBoard& board, const AnonymousPlan& plan,
                    FloorCoverage& coverage) {
   const std::vector<int> bounds = look_up_positions(board, plan, table, graph);
   const std::vector<int> plain_bounds =
-      look_up_positions(board, plan, build_anonymous_table(board, plan, {}, {}), graph);
+      look_up_positions(board, plan, *build_anonymous_table(board, plan, {}, {}), graph);
   bool is_raised = false;
   bool is_exact = false;
   for (std::size_t index = 0; index < bounds.size() && !testing::Test::HasFailure(); ++index) {
@@ -117,20 +117,25 @@ void verify_floor_seed(std::uint64_t seed, FloorCoverage& coverage) {
   if (!graph) return;
 
   const FloorSource source{.state_budget = random() % 4 == 0 ? 100 : 100'000};
-  const AnonymousTable table = build_anonymous_table(board, *plan, source, {});
-  if (!verify_floors(board, *plan, table, *graph, coverage)) return;
-  EXPECT_EQ(build_anonymous_table(board, *plan, source, create_reversed_context()).floors,
-            table.floors);
+  const auto table = build_anonymous_table(board, *plan, source, {});
+  if (!verify_floors(board, *plan, *table, *graph, coverage)) return;
+  EXPECT_EQ(build_anonymous_table(board, *plan, source, create_reversed_context())->floors,
+            table->floors);
+  const auto resumed_table = build_with_stops([&](const ParallelContext& context) {
+    return build_anonymous_table(board, *plan, source, context);
+  });
+  EXPECT_EQ(look_up_positions(board, *plan, *resumed_table, *graph),
+            look_up_positions(board, *plan, *table, *graph));
   const AnonymousPlan larger_plan =
       plan_anonymous_bound(board, 1.1 * plan->estimate_entry_cost() + 1e5).value();
   if (larger_plan.kept_classes.size() <= plan->kept_classes.size() ||
       !std::equal(plan->kept_classes.begin(), plan->kept_classes.end(),
                   larger_plan.kept_classes.begin()))
     return;
-  const AnonymousTable larger_table =
-      build_anonymous_table(board, larger_plan, {.coarse_floors = table.floors}, {});
+  const auto larger_table =
+      build_anonymous_table(board, larger_plan, {.coarse_floors = table->floors}, {});
   coverage.inherited_count +=
-      static_cast<int>(verify_floors(board, larger_plan, larger_table, *graph, coverage));
+      static_cast<int>(verify_floors(board, larger_plan, *larger_table, *graph, coverage));
 }
 
 class TableFloorsTest : public testing::TestWithParam<std::uint64_t> {};

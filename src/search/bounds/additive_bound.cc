@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -11,6 +10,7 @@
 #include "search/bounds/class_partition.h"
 #include "search/bounds/column_evaluator.h"
 #include "search/bounds/column_kernels.h"
+#include "search/bounds/construction_log.h"
 #include "search/bounds/level_cache.h"
 #include "search/bounds/pattern_table.h"
 
@@ -22,7 +22,7 @@ struct AdditiveTables {
   const AbstractBoard& board;
   const std::vector<BoardSymmetry>& symmetries;
   const AdditivePlan& plan;
-  std::vector<std::optional<PatternTable>> tables;  // By pattern.
+  std::vector<std::shared_ptr<const PatternTable>> tables;  // By pattern.
   // By symmetry and kind, then by anchor: the slot of its image.
   std::map<std::pair<std::size_t, std::size_t>, std::vector<Slot>> slot_maps;
   std::uint64_t byte_count = 0;
@@ -182,14 +182,13 @@ class AdditiveFamily final : public BoundFamily {
     AdditiveTables tables{board_, symmetries_, level.plan, {}, {}, 0};
     tables.tables.resize(patterns.size());
     for (const std::vector<std::size_t>& indices : group_patterns_by_graph(level.plan)) {
-      const PatternGraph graph = build_pattern_graph(board_, patterns[indices[0]], context);
-      if (graph.index->first_nodes.back() > level.pattern_costs[indices[0]].node_count)
-        return nullptr;
-      tables.byte_count += graph.index->get_byte_count();
-      for (const std::size_t index : indices) {
-        tables.byte_count +=
-            tables.tables[index].emplace(board_, patterns[index], graph, context).get_byte_count();
-      }
+      const TableGroup group = run_logged_steps(context, [&](const ParallelContext& steps) {
+        return build_table_group(level, indices, steps);
+      });
+      if (group.tables.empty()) return nullptr;
+      tables.byte_count += group.byte_count;
+      for (std::size_t index = 0; index < indices.size(); ++index)
+        tables.tables[indices[index]] = group.tables[index];
     }
     for (const PatternLookup& lookup : level.plan.lookups) {
       for (const PatternSection& section : patterns[lookup.pattern_index].sections) {
@@ -204,6 +203,29 @@ class AdditiveFamily final : public BoundFamily {
   }
 
  private:
+  // The tables of the patterns that share a graph, or none if that exceeds its estimate.
+  struct TableGroup {
+    std::vector<std::shared_ptr<const PatternTable>> tables;
+    std::uint64_t byte_count = 0;
+  };
+
+  [[nodiscard]] TableGroup build_table_group(const AdditiveLevel& level,
+                                             std::span<const std::size_t> indices,
+                                             const ParallelContext& steps) const {
+    const std::vector<Pattern>& patterns = level.plan.patterns;
+    const auto graph = run_logged_step(steps, [&](const ParallelContext& step) {
+      return std::make_shared<PatternGraph>(
+          build_pattern_graph(board_, patterns[indices[0]], step));
+    });
+    if (graph->index->first_nodes.back() > level.pattern_costs[indices[0]].node_count) return {};
+    TableGroup group{{}, graph->index->get_byte_count()};
+    for (const std::size_t index : indices) {
+      group.tables.push_back(PatternTable::build_table(board_, patterns[index], *graph, steps));
+      group.byte_count += group.tables.back()->get_byte_count();
+    }
+    return group;
+  }
+
   [[nodiscard]] const AdditiveLevel& get_level(std::uint32_t level) const {
     return levels_.get_value(level, [&] {
       return estimate_level(board_, plan_additive_bound(board_, symmetries_, entry_limits_[level]));

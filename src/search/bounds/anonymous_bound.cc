@@ -8,6 +8,7 @@
 #include "search/bounds/anonymous_table.h"
 #include "search/bounds/column_evaluator.h"
 #include "search/bounds/column_kernels.h"
+#include "search/bounds/construction_log.h"
 #include "search/bounds/level_cache.h"
 #include "search/bounds/piece_search.h"
 
@@ -17,8 +18,8 @@ namespace {
 struct AnonymousTables {
   const AbstractBoard& board;
   const AnonymousPlan& plan;
-  AnonymousTable table;
-  std::uint64_t byte_count = table.get_byte_count();
+  std::shared_ptr<const AnonymousTable> table;
+  std::uint64_t byte_count = table->get_byte_count();
 };
 
 DecoderRequest create_anonymous_request(const AbstractBoard& board, const AnonymousPlan& plan) {
@@ -35,7 +36,7 @@ class AnonymousEvaluator final : public ColumnEvaluator {
                         create_anonymous_request(tables.board, tables.plan)),
         tables_(tables),
         slot_by_cell_(tables.board.rules.get_cell_count()),
-        piece_slots_(tables.table.placement_ranker.get_piece_count()),
+        piece_slots_(tables.table->placement_ranker.get_piece_count()),
         empty_slots_(tables.plan.empty_cell_count) {
     for (std::size_t slot = 0; slot < tables.plan.tracked_cells.size(); ++slot)
       slot_by_cell_[tables.plan.tracked_cells[slot]] = static_cast<Slot>(slot);
@@ -44,7 +45,7 @@ class AnonymousEvaluator final : public ColumnEvaluator {
  private:
   void evaluate_columns(const BatchDecoder& decoder, std::span<MoveBound> bounds) override {
     const AbstractBoard& board = tables_.board;
-    const AnonymousTable& table = tables_.table;
+    const AnonymousTable& table = *tables_.table;
     auto slots = piece_slots_.begin();
     for (const std::size_t class_index : tables_.plan.kept_classes) {
       const std::vector<Slot>& slot_by_anchor =
@@ -111,7 +112,9 @@ class AnonymousFamily final : public BoundFamily {
     FloorSource source{.state_budget = level.state_budget};
     std::vector<std::uint8_t> floors;
     if (has_coarse_floors(level)) {
-      floors = build_anonymous_table(board_, levels_[0].plan, source, context).floors;
+      floors = run_logged_steps(context, [&](const ParallelContext& steps) {
+        return build_anonymous_table(board_, levels_[0].plan, source, steps)->floors;
+      });
       source = {.coarse_floors = floors};
     }
     return std::make_shared<TableBound<AnonymousTables, AnonymousEvaluator>>(

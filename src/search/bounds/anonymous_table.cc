@@ -6,25 +6,21 @@
 #include "search/bounds/anonymous_table.h"
 
 #include <algorithm>
-#include <atomic>
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <utility>
 
 #include "base/bits.h"
+#include "search/bounds/column_floors.h"
+#include "search/bounds/construction_log.h"
 #include "search/bounds/empty_set_graph.h"
 #include "search/bounds/pattern_table.h"
-#include "search/bounds/piece_search.h"
 
 namespace neroli {
 namespace {
 
 using ColumnWord = std::uint64_t;
-
-// It limits the memory. Few columns are deferred at one depth.
-constexpr std::size_t kMaxPieceSearchCount = 8;
 
 void set_column_bit(std::span<ColumnWord> words, std::size_t bit) {
   words[bit / 64] |= ColumnWord{1} << (bit % 64);
@@ -53,17 +49,23 @@ class ColumnSets {
   std::vector<ColumnWord> words_;
 };
 
+std::vector<std::uint32_t> list_column_placements(const AnonymousTable& table) {
+  std::vector<std::uint32_t> placements;
+  for (std::uint32_t rank = 0; rank < table.columns.size(); ++rank) {
+    if (table.columns[rank] != AnonymousTable::kNoColumn) placements.push_back(rank);
+  }
+  return placements;
+}
+
 class AnonymousSearch {
  public:
-  // `column_placements` has the placement of each column of `table`.
   AnonymousSearch(const AbstractBoard& board, const AnonymousPlan& plan, const EmptySetGraph& graph,
-                  std::vector<std::uint32_t> column_placements, std::int64_t state_budget,
-                  AnonymousTable& table)
+                  std::int64_t state_budget, AnonymousTable& table)
       : board_(board),
         plan_(plan),
         graph_(graph),
         table_(table),
-        column_placements_(std::move(column_placements)),
+        column_placements_(list_column_placements(table)),
         row_count_(graph.row_ranker.get_placement_count()),
         word_count_((column_placements_.size() + 63) / 64),
         valid_columns_(word_count_),
@@ -77,11 +79,13 @@ class AnonymousSearch {
         next_frontier_(frontier_),
         state_budget_(state_budget),
         deferring_columns_(word_count_),
-        deferred_entries_(graph.parts.size()) {
-    if (state_budget > 0) piece_search_.emplace(board, plan, graph, kept_moves_, table);
-  }
+        floors_(table.floors,
+                state_budget > 0
+                    ? std::make_optional<PieceSearch>(board, plan, graph, kept_moves_, table)
+                    : std::nullopt,
+                graph.parts.size()) {}
 
-  void search_all_depths(const ParallelContext& context) {
+  void prepare_search(const ParallelContext& context) {
     index_columns(context);
     context.run_parts(graph_.movers.size(), [&](std::size_t index) { index_mover(index); });
     const std::span<std::uint8_t> entries = table_.distances.get_bytes();
@@ -91,13 +95,22 @@ class AnonymousSearch {
       std::ranges::fill(rest.first(std::min(rest.size(), kFillSize)), kNoDistance);
     });
     context.run_parts(graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
-    for (int depth = 0; add_outside_placements(depth) || !deferred_columns_.empty(); ++depth) {
-      if (depth + 1 == kMaxDistance) return table_.distances.saturate_distances();
-      context.throw_if_stopped();
+  }
+
+  // Consists of logged steps.
+  void search_all_depths(const ParallelContext& context) {
+    std::uint8_t depth = 0;
+    const auto complete_depth = [&](const ParallelContext& step_context) {
+      step_context.throw_if_stopped();
+      release_columns(depth, step_context);
+      const bool has_next_depth = add_outside_placements(depth) || floors_.has_entries();
       std::swap(frontier_, next_frontier_);
-      const auto distance = static_cast<std::uint8_t>(depth + 1);
-      context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, distance); });
-      release_columns(distance, context);
+      return has_next_depth;
+    };
+    while (run_logged_step(context, complete_depth)) {
+      if (++depth == kMaxDistance) return table_.distances.saturate_distances();
+      run_logged_parts(context, graph_.parts.size(),
+                       [&](std::size_t part) { pull_moves(part, depth); });
     }
   }
 
@@ -106,14 +119,6 @@ class AnonymousSearch {
   struct Frontier {
     ColumnSets columns;                     // By row. Undefined if the row has none.
     std::vector<std::uint8_t> has_columns;  // By row.
-  };
-
-  using ColumnAndRow = std::pair<std::uint32_t, std::uint32_t>;
-
-  struct DeferredColumn {
-    std::vector<std::uint32_t> rows;
-    std::int64_t state_budget = 0;
-    bool has_reached_floor = false;
   };
 
   void index_columns(const ParallelContext& context) {
@@ -133,14 +138,24 @@ class AnonymousSearch {
       for (std::size_t index = 0; index < piece_sections_.size(); ++index)
         columns_by_slot_[piece_sections_[index]][placement.get_slots()[index]].push_back(column);
       if (table_.kept_distances[column_placements_[column]] > 0) {
-        if (piece_search_ || table_.floors[column_placements_[column]] > 0)
-          set_column_bit(deferring_columns_, column);
+        defer_column(column, placement);
         continue;
       }
       for (std::size_t goal = 0; goal < board_.puzzle.goals.size(); ++goal) {
         if (placement.can_meet_goal(goal)) set_column_bit(goal_columns_.get_set(goal), column);
       }
     }
+  }
+
+  void defer_column(std::uint32_t index, const PatternPlacement& placement) {
+    ColumnFloors::Column column{index, column_placements_[index], 0, state_budget_};
+    if (state_budget_ == 0 && table_.floors[column.placement] == 0) return;
+    for (std::size_t slot = 0; state_budget_ > 0 && slot < plan_.tracked_cells.size(); ++slot) {
+      if (!placement.is_covered(plan_.tracked_cells[slot]))
+        column.uncovered_cells |= std::uint64_t{1} << slot;
+    }
+    floors_.add_column(column);
+    set_column_bit(deferring_columns_, index);
   }
 
   // Finds the columns in which an anonymous mover fits, or the moves of a kept one.
@@ -241,65 +256,35 @@ class AnonymousSearch {
           if (frontier_.has_columns[edge.neighbor] != 0) pull_edge(edge, columns);
         }
       }
-      if (defers_entries) defer_entries(row, deferred_entries_[part_index]);
+      if (defers_entries) defer_entries(part_index, row);
       accept_columns(row++, distance);
       first_edge = end_edge;
     }
   }
 
-  // Closes those entries of the next frontier's row whose columns are below their floors.
-  void defer_entries(std::uint32_t row, std::vector<ColumnAndRow>& entries) {
+  // Closes those entries of the next frontier's row whose columns can be below their floors.
+  void defer_entries(std::size_t part_index, std::uint32_t row) {
     const std::span<const ColumnWord> columns = next_frontier_.columns.get_set(row);
     const std::span<ColumnWord> open_columns = open_columns_.get_set(row);
     for (std::size_t index = 0; index < columns.size(); ++index) {
       const ColumnWord word = columns[index] & open_columns[index] & deferring_columns_[index];
       open_columns[index] ^= word;
-      visit_bits({&word, 1},
-                 [&](std::size_t bit) { entries.emplace_back((64 * index) + bit, row); });
+      visit_bits({&word, 1}, [&](std::size_t bit) {
+        floors_.defer_entry(part_index, (64 * index) + bit, row);
+      });
     }
-  }
-
-  bool is_below_floor(std::uint32_t column, DeferredColumn& deferred, std::uint8_t distance,
-                      const ParallelContext& context) {
-    if (distance < table_.floors[column_placements_[column]]) return true;
-    if (!piece_search_) return false;
-    PieceSearch::Query query{column, deferred.rows, 0, distance};
-    for (std::size_t slot = 0; slot < plan_.tracked_cells.size(); ++slot) {
-      const ColumnWord word = uncovering_columns_.get_set(plan_.tracked_cells[slot])[column / 64];
-      query.uncovered_cells |= ((word >> (column % 64)) & 1) << slot;
-    }
-    return piece_search_->refute_limit(query, deferred.state_budget, context);
   }
 
   // Adds the deferred entries of the columns whose floor is `distance` to the next frontier.
   void release_columns(std::uint8_t distance, const ParallelContext& context) {
-    for (std::vector<ColumnAndRow>& entries : deferred_entries_) {
-      for (const auto& [column, row] : std::exchange(entries, {})) {
-        deferred_columns_.try_emplace(column, DeferredColumn{{}, state_budget_})
-            .first->second.rows.push_back(row);
-      }
-    }
-    std::vector<std::pair<const std::uint32_t, DeferredColumn>*> elements;
-    for (auto& element : deferred_columns_) elements.push_back(&element);
-    std::atomic<std::size_t> next_index = 0;
-    context.run_parts(std::min(elements.size(), kMaxPieceSearchCount), [&](std::size_t /*part*/) {
-      for (std::size_t index = next_index++; index < elements.size(); index = next_index++) {
-        auto& [column, deferred] = *elements[index];
-        deferred.has_reached_floor = !is_below_floor(column, deferred, distance, context);
-      }
-    });
-    for (const auto& [column, deferred] : deferred_columns_) {
-      if (!deferred.has_reached_floor) continue;
-      table_.floors[column_placements_[column]] = distance;
-      deferring_columns_[column / 64] ^= ColumnWord{1} << (column % 64);
-      for (const std::uint32_t row : deferred.rows) {
-        table_.distances.get_bytes()[(std::size_t{column} * row_count_) + row] = distance;
-        set_column_bit(next_frontier_.columns.get_set(row), column);
+    for (const ColumnFloors::Column& column : floors_.release_columns(distance, context)) {
+      deferring_columns_[column.index / 64] ^= ColumnWord{1} << (column.index % 64);
+      for (const std::uint32_t row : column.rows) {
+        table_.distances.get_bytes()[(std::size_t{column.index} * row_count_) + row] = distance;
+        set_column_bit(next_frontier_.columns.get_set(row), column.index);
         next_frontier_.has_columns[row] = 1;
       }
     }
-    std::erase_if(deferred_columns_,
-                  [](const auto& element) { return element.second.has_reached_floor; });
   }
 
   void pull_edge(EmptySetGraph::Edge edge, std::span<ColumnWord> columns) {
@@ -334,22 +319,20 @@ class AnonymousSearch {
   Frontier frontier_;
   Frontier next_frontier_;
   std::int64_t state_budget_;
-  std::optional<PieceSearch> piece_search_;
-  std::vector<ColumnWord> deferring_columns_;  // Those that may still be below their floors.
-  std::vector<std::vector<ColumnAndRow>> deferred_entries_;  // By part, of the current depth.
-  std::map<std::uint32_t, DeferredColumn> deferred_columns_;
+  std::vector<ColumnWord> deferring_columns_;  // Those that floors_ has not released.
+  ColumnFloors floors_;
 };
 
 // Returns the distance of each placement of the kept pieces on a board without the others.
 std::vector<std::uint8_t> compute_kept_distances(const AbstractBoard& board, const Pattern& pattern,
                                                  const ParallelContext& context) {
   const PatternGraph graph = build_pattern_graph(board, pattern, context);
-  const PatternTable table(board, pattern, graph, context);
+  const auto table = PatternTable::build_table(board, pattern, graph, context);
   const std::vector<std::uint32_t>& first_nodes = graph.index->first_nodes;
   std::vector<std::uint8_t> distances(first_nodes.size() - 1, kNoDistance);
   for (std::size_t rank = 0; rank < distances.size(); ++rank) {
     if (first_nodes[rank] < first_nodes[rank + 1])
-      distances[rank] = *table.get_row(first_nodes[rank]);
+      distances[rank] = *table->get_row(first_nodes[rank]);
   }
   return distances;
 }
@@ -364,40 +347,56 @@ bool are_pieces_inside(const AnonymousPlan& plan, std::span<const Slot> slots) {
   return true;
 }
 
-}  // namespace
-
-AnonymousTable build_anonymous_table(const AbstractBoard& board, const AnonymousPlan& plan,
-                                     const FloorSource& floor_source,
-                                     const ParallelContext& context) {
+// Returns a table whose distances are uninitialized.
+AnonymousTable allocate_table(const AbstractBoard& board, const AnonymousPlan& plan,
+                              const EmptySetGraph& graph,
+                              std::span<const std::uint8_t> coarse_floors,
+                              const ParallelContext& context) {
   PlacementRanker ranker(plan.kept_pattern.list_sections(board));
   std::vector<std::uint8_t> distances = compute_kept_distances(board, plan.kept_pattern, context);
   std::vector<std::uint32_t> columns(distances.size(), AnonymousTable::kNoColumn);
-  std::vector<std::uint32_t> column_placements;
+  std::uint32_t column_count = 0;
   std::vector<Slot> slots(ranker.get_piece_count());
   for (std::uint32_t rank = 0; rank < distances.size(); ++rank) {
     if (distances[rank] == kNoDistance) continue;
     context.throw_if_stopped();
     ranker.unrank_placement(rank, slots);
-    if (!are_pieces_inside(plan, slots)) continue;
-    columns[rank] = static_cast<std::uint32_t>(column_placements.size());
-    column_placements.push_back(rank);
+    if (are_pieces_inside(plan, slots)) columns[rank] = column_count++;
   }
   std::vector<std::uint8_t> floors;
-  for (const std::uint8_t floor : floor_source.coarse_floors)
-    floors.insert(floors.end(), distances.size() / floor_source.coarse_floors.size(), floor);
+  for (const std::uint8_t floor : coarse_floors)
+    floors.insert(floors.end(), distances.size() / coarse_floors.size(), floor);
   floors.resize(distances.size());
-  const EmptySetGraph graph = build_empty_set_graph(board, plan, context);
-  AnonymousTable table{
-      std::move(ranker),
-      graph.row_ranker,
-      std::move(distances),
-      std::move(columns),
-      std::move(floors),
-      DistanceArray(column_placements.size() * graph.row_ranker.get_placement_count())};
-  AnonymousSearch(board, plan, graph, std::move(column_placements), floor_source.state_budget,
-                  table)
-      .search_all_depths(context);
-  return table;
+  return {std::move(ranker),
+          graph.row_ranker,
+          std::move(distances),
+          std::move(columns),
+          std::move(floors),
+          DistanceArray(std::size_t{column_count} * graph.row_ranker.get_placement_count())};
+}
+
+}  // namespace
+
+std::shared_ptr<const AnonymousTable> build_anonymous_table(const AbstractBoard& board,
+                                                            const AnonymousPlan& plan,
+                                                            const FloorSource& floor_source,
+                                                            const ParallelContext& context) {
+  return run_logged_steps(context, [&](const ParallelContext& steps) {
+    const auto graph = run_logged_step(steps, [&](const ParallelContext& step) {
+      return std::make_shared<EmptySetGraph>(build_empty_set_graph(board, plan, step));
+    });
+    const auto table = run_logged_step(steps, [&](const ParallelContext& step) {
+      return std::make_shared<AnonymousTable>(
+          allocate_table(board, plan, *graph, floor_source.coarse_floors, step));
+    });
+    run_logged_step(steps, [&](const ParallelContext& step) {
+      auto search =
+          std::make_shared<AnonymousSearch>(board, plan, *graph, floor_source.state_budget, *table);
+      search->prepare_search(step);
+      return search;
+    })->search_all_depths(steps);
+    return table;
+  });
 }
 
 BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPlan& plan,
@@ -413,11 +412,11 @@ BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPla
       (3 * row_count) + board.rules.get_cell_count() + board.puzzle.goals.size();
   for (const PieceKind& kind : board.kinds) set_count += kind.anchors.size();
   // The kept moves replace the kept pattern's graph, and have up to twice its size.
-  return {.peak_byte_count = DistanceArray::estimate_bytes(row_count * column_count) +
-                             (set_count * (set_size + 8)) +
-                             (edge_count * sizeof(EmptySetGraph::Edge)) +
-                             (2 * (kept_cost.index_byte_count + kept_cost.temporary_byte_count)) +
-                             (kMaxPieceSearchCount * state_budget * PieceSearch::kStateByteCount),
+  return {.peak_byte_count =
+              DistanceArray::estimate_bytes(row_count * column_count) +
+              (set_count * (set_size + 8)) + (edge_count * sizeof(EmptySetGraph::Edge)) +
+              (2 * (kept_cost.index_byte_count + kept_cost.temporary_byte_count)) +
+              (ColumnFloors::kMaxPieceSearchCount * state_budget * PieceSearch::kStateByteCount),
           .work = (2 * kept_cost.graph_work) + kept_cost.table_work +
                   (edge_count * (kept_size.node_count + 700) / 180) +
                   (column_count * state_budget * kStateWork)};

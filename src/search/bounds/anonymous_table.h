@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -41,9 +42,11 @@ struct FloorSource {
   std::int64_t state_budget = 0;
 };
 
-AnonymousTable build_anonymous_table(const AbstractBoard& board, const AnonymousPlan& plan,
-                                     const FloorSource& floor_source,
-                                     const ParallelContext& context);
+// A logged step.
+std::shared_ptr<const AnonymousTable> build_anonymous_table(const AbstractBoard& board,
+                                                            const AnonymousPlan& plan,
+                                                            const FloorSource& floor_source,
+                                                            const ParallelContext& context);
 
 BoundCost estimate_anonymous_cost(const AbstractBoard& board, const AnonymousPlan& plan,
                                   std::int64_t state_budget);

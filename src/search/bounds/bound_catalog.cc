@@ -37,14 +37,15 @@ BoundChoice BoundCatalog::choose_tables(std::uint32_t level, std::uint32_t move_
   return {level, move_limit};
 }
 
-void BoundCatalog::keep_entry(std::shared_ptr<const Entry> entry) {
+std::shared_ptr<BoundCatalog::Entry> BoundCatalog::exchange_entry(std::shared_ptr<Entry> entry) {
   const std::scoped_lock lock(mutex_);
-  last_entry_.swap(entry);
+  return std::exchange(last_entry_, std::move(entry));
 }
 
-std::shared_ptr<const BoundCatalog::Entry> BoundCatalog::build_entry(
-    BoundChoice choice, const ParallelContext& context) {
+std::shared_ptr<BoundCatalog::Entry> BoundCatalog::begin_entry(BoundChoice choice) {
   const auto entry = std::make_shared<Entry>();
+  entry->choice = choice;
+  entry->log = std::make_unique<ConstructionLog>();
   entry->family = get_family(choice.level);
   const std::uint32_t family_level = get_family_level(choice.level);
   const std::uint64_t peak_bytes = entry->family->estimate_cost(family_level).peak_byte_count;
@@ -55,10 +56,29 @@ std::shared_ptr<const BoundCatalog::Entry> BoundCatalog::build_entry(
                     peak_bytes >> 20),
         RepresentationLimit::kMemory);
   }
-  keep_entry(nullptr);
   entry->memory = accountant_.charge_bytes(peak_bytes);
   accountant_.restore_headroom();
-  entry->bound = entry->family->build_bound(family_level, choice.move_limit.value_or(0), context);
+  return entry;
+}
+
+std::shared_ptr<BoundCatalog::Entry> BoundCatalog::build_entry(BoundChoice choice,
+                                                               const ParallelContext& context) {
+  std::shared_ptr<Entry> entry = exchange_entry(nullptr);
+  if (!entry || !entry->log || entry->choice != choice) {
+    entry = nullptr;
+    entry = begin_entry(choice);
+  }
+  ParallelContext logged_context = context;
+  logged_context.log = entry->log.get();
+  entry->log->rewind();
+  try {
+    entry->bound = entry->family->build_bound(get_family_level(choice.level),
+                                              choice.move_limit.value_or(0), logged_context);
+  } catch (const TaskStoppedError&) {
+    exchange_entry(entry);
+    throw;
+  }
+  entry->log = nullptr;
   // A family whose tables depend on the limit keeps its results for the next one.
   if (!choice.move_limit)
     entry->memory.set_byte_count(entry->bound ? entry->bound->get_byte_count() : 0);
@@ -72,16 +92,16 @@ std::shared_ptr<const LowerBound> BoundCatalog::get_bound(BoundChoice choice,
   while (!lock.try_lock_for(kStopCheckInterval)) context.throw_if_stopped();
   if (!evictor_) {
     evictor_ = accountant_.add_evictor([this](std::uint64_t /*byte_count*/) {
-      std::shared_ptr<const Entry> entry;
+      std::shared_ptr<Entry> entry;
       const std::scoped_lock eviction_lock(mutex_);
       entry.swap(last_entry_);
       if (entry.use_count() == 1) family_ = nullptr;
     });
   }
   std::erase_if(entries_, [](const auto& element) { return element.second.expired(); });
-  std::shared_ptr<const Entry> entry = entries_[choice].lock();
+  std::shared_ptr<Entry> entry = entries_[choice].lock();
   if (!entry) entries_[choice] = entry = build_entry(choice, context);
-  keep_entry(entry);
+  exchange_entry(entry);
   if (!entry->bound) return nullptr;
   return {entry, entry->bound.get()};
 }

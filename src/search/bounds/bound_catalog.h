@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/memory_accountant.h"
+#include "search/bounds/construction_log.h"
 #include "search/bounds/lower_bound.h"
 #include "search/moves/position_space.h"
 
@@ -22,8 +23,8 @@ struct BoundChoice {
   auto operator<=>(const BoundChoice&) const = default;
 };
 
-// Builds the bounds of one puzzle, and charges their memory. The last one is kept until the
-// accountant evicts it. Thread-safe.
+// Builds the bounds of one puzzle, and charges their memory. The last one, even an unfinished one,
+// is kept until the accountant evicts it. Thread-safe.
 class BoundCatalog {
  public:
   // `puzzle` and `space` must outlive the catalog and its bounds.
@@ -43,21 +44,24 @@ class BoundCatalog {
     std::shared_ptr<BoundFamily> family;
     MemoryReservation memory;
     std::shared_ptr<const LowerBound> bound;
+    BoundChoice choice;
+    std::unique_ptr<ConstructionLog> log;  // Null once the construction has ended.
   };
 
   std::shared_ptr<BoundFamily> get_family(std::uint32_t level);
-  // Replaces last_entry_, which it destroys outside the lock.
-  void keep_entry(std::shared_ptr<const Entry> entry);
-  std::shared_ptr<const Entry> build_entry(BoundChoice choice, const ParallelContext& context);
+  // Replaces last_entry_, and returns the old one.
+  std::shared_ptr<Entry> exchange_entry(std::shared_ptr<Entry> entry);
+  std::shared_ptr<Entry> begin_entry(BoundChoice choice);
+  std::shared_ptr<Entry> build_entry(BoundChoice choice, const ParallelContext& context);
 
   const Puzzle& puzzle_;
   const PositionSpace& space_;
   MemoryAccountant accountant_;
   std::mutex mutex_;  // Guards the next two.
   std::shared_ptr<BoundFamily> family_;
-  std::shared_ptr<const Entry> last_entry_;
+  std::shared_ptr<Entry> last_entry_;
   std::timed_mutex build_mutex_;  // Guards the rest. The evictor never takes it.
-  std::map<BoundChoice, std::weak_ptr<const Entry>> entries_;
+  std::map<BoundChoice, std::weak_ptr<Entry>> entries_;
   MemoryAccountant::EvictorHandle evictor_;
 };
 

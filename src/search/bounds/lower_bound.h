@@ -47,6 +47,8 @@ class LowerBound {
   [[nodiscard]] virtual std::unique_ptr<BoundEvaluator> create_evaluator() const = 0;
 };
 
+class ConstructionLog;
+
 // What long work may use of its node. Results must not depend on thread_count or on the schedule.
 struct ParallelContext {
   using PartFunction = std::function<void(std::size_t part_index)>;
@@ -61,6 +63,7 @@ struct ParallelContext {
         for (std::size_t index = 0; index < part_count; ++index) run_part(index);
       };
   std::stop_token stop_token = {};
+  ConstructionLog* log = nullptr;  // If set, a table's construction continues from it.
 
   // Work calls this at least every 50 ms.
   void throw_if_stopped() const {

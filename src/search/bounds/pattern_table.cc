@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "search/bounds/construction_log.h"
+
 namespace neroli {
 namespace {
 
@@ -91,18 +93,21 @@ class PatternSearch {
     }
   }
 
-  // Returns false if it ends at kMaxDistance.
+  // Consists of logged steps. Returns false if it ends at kMaxDistance.
   bool search_all_depths(const ParallelContext& context) {
-    context.run_parts(index_.ranker.get_piece_count(),
-                      [&](std::size_t piece_index) { compute_reorderings(piece_index); });
-    context.run_parts(graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
-    const auto is_empty = [](const auto& ranks) { return ranks.empty(); };
-    for (std::uint8_t depth = 1; !std::ranges::all_of(next_frontier_.ranks_by_part, is_empty);
-         ++depth) {
-      if (depth == kMaxDistance) return false;
-      context.throw_if_stopped();
+    run_logged_parts(context, index_.ranker.get_piece_count(),
+                     [&](std::size_t piece_index) { compute_reorderings(piece_index); });
+    run_logged_parts(context, graph_.parts.size(), [&](std::size_t part) { find_goals(part); });
+    const auto complete_depth = [&](const ParallelContext& step_context) {
+      step_context.throw_if_stopped();
       std::swap(frontier_, next_frontier_);
-      context.run_parts(graph_.parts.size(), [&](std::size_t part) { pull_moves(part, depth); });
+      return !std::ranges::all_of(frontier_.ranks_by_part,
+                                  [](const auto& ranks) { return ranks.empty(); });
+    };
+    for (std::uint8_t depth = 1; run_logged_step(context, complete_depth); ++depth) {
+      if (depth == kMaxDistance) return false;
+      run_logged_parts(context, graph_.parts.size(),
+                       [&](std::size_t part) { pull_moves(part, depth); });
     }
     return true;
   }
@@ -225,14 +230,27 @@ class PatternSearch {
 
 }  // namespace
 
-PatternTable::PatternTable(const AbstractBoard& board, const Pattern& pattern,
-                           const PatternGraph& graph, const ParallelContext& context)
+PatternTable::PatternTable(const Pattern& pattern, const PatternGraph& graph)
     : index_(graph.index),
       arrangement_ranker_(pattern),
       row_size_(compute_row_size(arrangement_ranker_.get_arrangement_count())),
-      distances_(index_->first_nodes.back() * row_size_) {
-  PatternSearch search(board, pattern, graph, arrangement_ranker_, distances_.get_bytes());
-  if (!search.search_all_depths(context)) distances_.saturate_distances();
+      distances_(index_->first_nodes.back() * row_size_) {}
+
+std::shared_ptr<const PatternTable> PatternTable::build_table(const AbstractBoard& board,
+                                                              const Pattern& pattern,
+                                                              const PatternGraph& graph,
+                                                              const ParallelContext& context) {
+  return run_logged_steps(context, [&](const ParallelContext& steps) {
+    const auto table = run_logged_step(steps, [&](const ParallelContext& /*step*/) {
+      return std::make_shared<PatternTable>(PatternTable(pattern, graph));
+    });
+    const auto search = run_logged_step(steps, [&](const ParallelContext& /*step*/) {
+      return std::make_shared<PatternSearch>(board, pattern, graph, table->arrangement_ranker_,
+                                             table->distances_.get_bytes());
+    });
+    if (!search->search_all_depths(steps)) table->distances_.saturate_distances();
+    return table;
+  });
 }
 
 void PatternTable::find_entries(std::span<const BatchColumn<Slot>> slots,

@@ -14,9 +14,12 @@ namespace neroli {
 // The goal distances of a pattern: one row per node of its graph, with one byte per arrangement.
 class PatternTable {
  public:
-  // Precondition: `graph` was built for a pattern with the same kinds and piece counts.
-  PatternTable(const AbstractBoard& board, const Pattern& pattern, const PatternGraph& graph,
-               const ParallelContext& context);
+  // A logged step. Precondition: `graph` was built for a pattern with the same kinds and piece
+  // counts.
+  static std::shared_ptr<const PatternTable> build_table(const AbstractBoard& board,
+                                                         const Pattern& pattern,
+                                                         const PatternGraph& graph,
+                                                         const ParallelContext& context);
 
   [[nodiscard]] std::uint64_t get_byte_count() const { return distances_.get_bytes().size(); }
 
@@ -31,6 +34,8 @@ class PatternTable {
                     BatchColumn<const std::uint8_t*>& entries) const;
 
  private:
+  PatternTable(const Pattern& pattern, const PatternGraph& graph);
+
   std::shared_ptr<const NodeIndex> index_;
   ArrangementRanker arrangement_ranker_;
   std::size_t row_size_;
