@@ -38,8 +38,8 @@ constexpr std::uint64_t kFullJobProbeFactor = 32;
 constexpr double kMaxFeasibleWork = 1e12;
 // The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
 constexpr double kMinGain = 64;
-// From kMinHorizonSampleWork on, an infeasible enumeration needs that gain only at the depth that
-// it would reach with kHorizonWork.
+// From kMinHorizonSampleWork on, a search that cannot reach the best known solution needs that gain
+// only at the depth that it would reach with kHorizonWork.
 constexpr double kMinHorizonSampleWork = 2e8;
 constexpr double kHorizonWork = 1e11;
 // A trial that has exceeded its budget is repeated once the exhaustive search has cost this many
@@ -185,7 +185,9 @@ class BoundPlanner {
   // Returns true if the exhaustive search should end.
   bool predict_bounded_gain() {
     const std::vector<std::uint64_t> histogram = list_exhaustive_counts(state_);
-    if (is_full_job(state_) && is_enumeration_feasible(histogram)) return false;
+    if (is_full_job(state_) &&
+        is_count_feasible(extrapolate_position_count(histogram, estimate_placement_count())))
+      return false;
     // The level can be that of a driver with more memory.
     if (!is_within_limits(catalog_.estimate_cost(progress_.level()))) {
       progress_.clear_level();
@@ -194,11 +196,11 @@ class BoundPlanner {
     // The other members wait for the probe, and so do the threads that its tables cannot use.
     const std::uint64_t work =
         progress_.probed_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
-    const bool has_distant_goal =
-        progress_.best_known_move_count() > 2 * state_.depth() && is_surely_infeasible(histogram);
+    const double exponent = estimate_growth_exponent(histogram);
+    const std::uint64_t divisor =
+        has_distant_goal(exponent) ? kDistantGoalTableDivisor : kProbeTableDivisor;
     BoundChoice choice = choose_tables(
-        limit_work(work / (has_distant_goal ? kDistantGoalTableDivisor : kProbeTableDivisor),
-                   depends_on_limit() ? kNarrowThreadCount : kTableThreadCount));
+        limit_work(work / divisor, depends_on_limit() ? kNarrowThreadCount : kTableThreadCount));
     load_tables(choice);
     // A level's cost includes all limits that it can refute.
     while (bound_ && choice.move_limit && *choice.move_limit < plan_.lower_bound() &&
@@ -211,7 +213,6 @@ class BoundPlanner {
     if (choice.move_limit) return true;
     search_best_known_solution(work / kBeamDivisor);
     if (progress_.best_known_solution().empty()) return false;
-    const double exponent = estimate_growth_exponent(histogram);
     const auto has_gain = [&](double move_limit) {
       // Such a search has about as many positions as a blind one to move_limit - start_bound_.
       return std::pow(move_limit / std::max(move_limit - start_bound_, 1.0), exponent) >=
@@ -220,17 +221,21 @@ class BoundPlanner {
     if (has_gain(progress_.best_known_move_count())) return true;
     // A poor solution hides the gain at all depths that the job has the time to reach.
     const double work_factor = std::max(kHorizonWork / count_probed_units(), kMinGain);
-    return exponent > 0 &&
-           has_gain(static_cast<double>(state_.depth()) * std::pow(work_factor, 1 / exponent)) &&
-           is_surely_infeasible(histogram);
+    return has_distant_goal(exponent) &&
+           has_gain(static_cast<double>(state_.depth()) * std::pow(work_factor, 1 / exponent));
   }
 
   [[nodiscard]] double count_probed_units() const {
     return static_cast<double>(progress_.probed_work()) * estimate_key_work();
   }
 
-  [[nodiscard]] bool is_surely_infeasible(std::span<const std::uint64_t> histogram) const {
-    return count_probed_units() >= kMinHorizonSampleWork && !is_enumeration_feasible(histogram);
+  // Returns true if an exhaustive search to the depth of the best known solution is infeasible.
+  [[nodiscard]] bool has_distant_goal(double exponent) const {
+    const double depth_ratio =
+        progress_.best_known_move_count() / static_cast<double>(state_.depth() + 1);
+    return count_probed_units() >= kMinHorizonSampleWork && exponent > 0 &&
+           count_probed_units() * std::pow(depth_ratio, exponent) >= kMaxFeasibleWork &&
+           !is_count_feasible(estimate_placement_count());
   }
 
   [[nodiscard]] bool depends_on_limit() const {
@@ -254,12 +259,14 @@ class BoundPlanner {
     return work * std::min(useful_thread_count, threads_.thread_count) / threads_.thread_count;
   }
 
-  [[nodiscard]] bool is_enumeration_feasible(std::span<const std::uint64_t> histogram) const {
+  [[nodiscard]] std::optional<double> estimate_placement_count() const {
     constexpr std::size_t kPlacementStateBudget = 10'000;
     const MemoryReservation memory =
         context_.node.memory_accountant.charge_bytes(kEstimateMemoryBytes);
-    const std::optional<double> position_count = extrapolate_position_count(
-        histogram, count_placements(context_.puzzle, kPlacementStateBudget));
+    return count_placements(context_.puzzle, kPlacementStateBudget);
+  }
+
+  [[nodiscard]] bool is_count_feasible(std::optional<double> position_count) const {
     return position_count.value_or(INFINITY) / count_positions_per_key() < kMaxFeasibleWork;
   }
 
