@@ -26,8 +26,7 @@ namespace {
 // Work is measured like BoundCost::work. journal/bounded-search.md has the measurements.
 
 // The limits are chosen so that each search costs about this many times the one before it.
-constexpr double kTargetGrowth = 3;
-constexpr std::uint64_t kMaxExpectedGrowth = 6;
+constexpr std::uint64_t kTargetGrowth = 3;
 // A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
 constexpr std::uint64_t kProbeTableDivisor = 8;
 constexpr std::uint64_t kDistantGoalTableDivisor = 4;
@@ -131,23 +130,32 @@ class BoundPlanner {
     // The exhaustive search may have been about to end.
     if (progress_.probed_work() > 0)
       earned_work = std::min(earned_work, progress_.probed_work() / 4);
-    earned_work += progress_.search_work() + progress_.last_work();
-    // New tables can shorten only the searches that remain.
+    // The next search counts for less than its work, since new tables save only a part of that.
+    const std::uint64_t next_work = predict_search_work();
+    const std::uint64_t saved_work = next_work / kTargetGrowth;
+    earned_work += progress_.search_work() + saved_work;
     const bool is_last_search =
-        !progress_.best_known_solution().empty() &&
+        next_work > 0 && !progress_.best_known_solution().empty() &&
         plan_.lower_bound() + progress_.limit_increment() >= progress_.best_known_move_count();
-    const BoundChoice choice = choose_tables(
-        is_last_search && progress_.last_work() > 0 ? progress_.last_work() : earned_work);
+    const BoundChoice choice = choose_tables(is_last_search ? saved_work : earned_work);
     if (choice != loaded || !bound_) return set_next_phase(wire::PHASE_KIND_PLANNING, choice);
     if (!choice.move_limit) search_best_known_solution(earned_work / kBeamDivisor);
     set_next_phase(wire::PHASE_KIND_BOUNDED, choice);
     plan_.mutable_next_phase()->set_move_limit(choice.move_limit ? *choice.move_limit
                                                                  : choose_move_limit());
     // Tables that depend on the limit refute it, or keep only optimal solutions, at every level.
-    std::uint64_t max_work = choice.move_limit ? UINT64_MAX : find_next_level_work();
-    max_work = std::max(max_work, kMaxExpectedGrowth * progress_.last_work());
+    std::uint64_t max_work =
+        choice.move_limit ? UINT64_MAX : std::max(find_next_level_work(), 2 * next_work);
     if (progress_.has_max_search_work()) max_work = std::min(max_work, progress_.max_search_work());
     progress_.set_max_phase_work(max_work);
+  }
+
+  // Returns 0 before the first search with the current tables.
+  [[nodiscard]] std::uint64_t predict_search_work() const {
+    constexpr std::uint64_t kMaxGrowth = 16;
+    const std::uint64_t growth =
+        progress_.previous_work() == 0 ? 0 : progress_.last_work() / progress_.previous_work();
+    return progress_.last_work() * std::clamp(growth, kTargetGrowth, kMaxGrowth);
   }
 
   void end_trial() {
