@@ -37,10 +37,13 @@ constexpr std::uint64_t kFullJobProbeFactor = 32;
 constexpr double kMaxFeasibleWork = 1e12;
 // The least predicted ratio of the exhaustive search's positions to those of the last bounded one.
 constexpr double kMinGain = 64;
-// From kMinHorizonSampleWork on, a search that cannot reach the best known solution needs that gain
-// only at the depth that it would reach with kHorizonWork.
+// From kMinHorizonSampleWork on, a search that cannot reach the best known solution needs only
+// kMinHorizonGain, at the depth that it would reach with kHorizonWork, or kMinHorizonFactor times
+// its work.
 constexpr double kMinHorizonSampleWork = 2e8;
+constexpr double kMinHorizonGain = 32;
 constexpr double kHorizonWork = 1e11;
+constexpr double kMinHorizonFactor = 16;
 // A trial that has exceeded its budget is repeated once the exhaustive search has cost this many
 // times as much.
 constexpr std::uint64_t kTrialRetryFactor = 8;
@@ -51,7 +54,9 @@ constexpr double kUnitNeighborCount = 8;
 constexpr std::uint64_t kMinProbeCapacityBytes = 32 << 20;
 
 // The threads that a probe counts on: for most tables, and for the work that is mostly serial.
-constexpr std::size_t kTableThreadCount = 4;
+constexpr std::size_t kMinTableThreadCount = 4;
+constexpr std::size_t kMaxTableThreadCount = 16;
+constexpr std::uint64_t kTableWorkPerThread = 10'000'000;
 constexpr std::size_t kNarrowThreadCount = 2;
 
 constexpr std::uint64_t kBeamWidthPerThread = 1024;
@@ -205,10 +210,13 @@ class BoundPlanner {
     const std::uint64_t work =
         progress_.probed_work() / (is_full_job(state_) ? 2 : 1) / std::max(state_.width(), 1U);
     const double exponent = estimate_growth_exponent(histogram);
-    const std::uint64_t divisor =
-        has_distant_goal(exponent) ? kDistantGoalTableDivisor : kProbeTableDivisor;
-    BoundChoice choice = choose_tables(
-        limit_work(work / divisor, depends_on_limit() ? kNarrowThreadCount : kTableThreadCount));
+    const std::uint64_t table_work =
+        work / (has_distant_goal(exponent) ? kDistantGoalTableDivisor : kProbeTableDivisor);
+    const std::size_t table_thread_count =
+        depends_on_limit() ? kNarrowThreadCount
+                           : std::clamp<std::size_t>(table_work / kTableWorkPerThread,
+                                                     kMinTableThreadCount, kMaxTableThreadCount);
+    BoundChoice choice = choose_tables(limit_work(table_work, table_thread_count));
     load_tables(choice);
     // A level's cost includes all limits that it can refute.
     while (bound_ && choice.move_limit && *choice.move_limit < plan_.lower_bound() &&
@@ -221,16 +229,21 @@ class BoundPlanner {
     if (choice.move_limit) return true;
     search_best_known_solution(work / kBeamDivisor);
     if (progress_.best_known_solution().empty()) return false;
-    const auto has_gain = [&](double move_limit) {
-      // Such a search has about as many positions as a blind one to move_limit - start_bound_.
-      return std::pow(move_limit / std::max(move_limit - start_bound_, 1.0), exponent) >=
-             kMinGain * count_positions_per_key();
+    // A search with limit L has about as many positions as a blind one to depth L - start_bound_.
+    const auto get_blind_depth = [&](double limit) { return std::max(limit - start_bound_, 1.0); };
+    const auto predict_gain = [&](double limit) {
+      return std::pow(limit / get_blind_depth(limit), exponent) / count_positions_per_key();
     };
-    if (has_gain(progress_.best_known_move_count())) return true;
+    if (exponent <= 0) return false;
+    progress_.set_limit_increment(static_cast<std::uint32_t>(
+        std::log(kTargetGrowth) * get_blind_depth(static_cast<double>(plan_.lower_bound())) /
+        std::max(exponent, 1.0)));
+    if (predict_gain(progress_.best_known_move_count()) >= kMinGain) return true;
     // A poor solution hides the gain at all depths that the job has the time to reach.
-    const double work_factor = std::max(kHorizonWork / count_probed_units(), kMinGain);
-    return has_distant_goal(exponent) &&
-           has_gain(static_cast<double>(state_.depth()) * std::pow(work_factor, 1 / exponent));
+    const double work_factor = std::max(kHorizonWork / count_probed_units(), kMinHorizonFactor);
+    const double horizon_depth =
+        static_cast<double>(state_.depth()) * std::pow(work_factor, 1 / exponent);
+    return predict_gain(horizon_depth) >= kMinHorizonGain && has_distant_goal(exponent);
   }
 
   [[nodiscard]] double count_probed_units() const {
