@@ -69,3 +69,18 @@ random trays 5 and 7 in 1.9 and 5.0 s. 20,000 random puzzles equaled the referen
 
 Lots had lost their `progress` because labels count a depth many steps after expanding it, and a record without a histogram kept nothing. Depth 0 is now always known, and
 `lower_bound` follows the expanded depth: 21 on the 12×12 course board, when its histogram ends at 4.
+
+## Later changes of the policy
+
+Single runs on four threads of a loaded machine.
+
+| change | effect |
+| --- | --- |
+| A probe's budget includes the step beside it. Ending that step early would have needed a new kind of round. | The course board took 1.8 s instead of 2.3, and a 9×9 lot 1.1 instead of 1.9. They take 0.4 and 0.3 s if forced. |
+| The goal pieces' bound decodes columns. | Two unsolvable 9×9 lots took 1.0 times as long as with 0.4.1, instead of 1.2 and 1.3. |
+| A key costs its neighbors / 8, and a distant goal needs the gain only at a reachable depth. | Transeuropa has 22 to 47 after 120 s, instead of 14 to 206. |
+| A stopped construction continues from a log of its steps. | A test builds tables in calls that each have a quarter of the time. |
+| Large tables count on up to 16 threads, and the first increment follows the growth. | Not measured on many threads. |
+
+**Wrong guesses:** that the logistic forecast recognizes a hopeless search; Transeuropa stayed exhaustive with it. That a search may always cost 6 times the last; one
+of a 24-puzzle grew by more and was ended late, which took 62 CPU s instead of 41.

@@ -1,0 +1,44 @@
+# Floors for anonymous cells, and the forecast for Climb Pro 24
+
+## Problem
+
+Anonymous cells give Climb Pro 24 a bound of 42 moves, against a known solution of 227, because they form new pieces for each move. Every 6 more moves halve
+the search. Keeping another piece multiplies the table by 40, and saves 12%. All figures are single runs on loaded machines.
+
+## Decision
+
+A search in which a cell becomes part of a piece when it first moves is too slow per query. So it runs once per placement of the goal's piece, in the order of the table's own search,
+and each floor prunes the searches behind it. A prototype, whose budget was per entry, gave these bounds of the start:
+
+| design | no floors | 30,000 states | 300,000 | 1,000,000 |
+| --- | ---: | ---: | ---: | ---: |
+| Climb Pro 24 (7, 10 and 67 CPU s) | 42 | 47 | | 49 |
+| Climb 15 Fall | 31 | 39 | 41 | |
+| Random trays 5 and 7 | 33, 32 | 35, 34 | 36, 34 | |
+| Shark | 28 | 28 | 28 | |
+
+| option | result |
+| --- | --- |
+| Requiring that the remaining pieces tile the anonymous cells | 48 instead of 47, for 900 CPU s instead of 10. Removed. |
+| Verifying each entry for 1 or 2 depths after its column's floor | 47 and 48, with 2 and 14 times the states. Removed. |
+| Floors at level 0 | The first table cost 1.5 times as much, and `auto` changed its method one probe later. |
+
+**Wrong guess:** that floors would add 30 moves. A floor is the best case of all arrangements, and the four rows nearest the goal take only 17 moves at best.
+The rest of the 227 depends on the position.
+
+Decoding keys took about 37% of a bounded search of this tray. With vectors it takes 20%.
+
+## Forecast
+
+One run of 540 s on 32 threads, with default settings, gave the interval 154 to 244. It stayed exhaustive for 425 s, which led to the
+last rules of [the choice of the method](bounded-search.md). Its bound was 49, and a position took about 360 ns of one thread.
+
+| limit | positions | time |
+| ---: | ---: | --- |
+| 145 | 750 million | 8.5 s |
+| 153 | 1.9 billion | 25 s, with a beam search |
+| 174, extrapolated at 12% per move | 21 billion | 240 s; 370 to 900 s with the earlier limits and the overshoot of the last |
+| 227, extrapolated at 10 to 12.5% | 2 to 12 trillion | 220 to 1,200 core-hours; 1.5 times that with the earlier limits |
+
+The widest depth would have about a tenth of the positions. The run's peak of 61 GiB suggests roughly 12 bytes for each, or 2.5 to 15 TB.
+The proof therefore does not fit in 300 core-hours.
