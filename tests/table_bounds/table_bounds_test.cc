@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 #include <random>
 #include <vector>
 
@@ -27,8 +26,8 @@ constexpr std::uint64_t kSeedsPerShard = 500;
 // They divide the small puzzles of these tests into several groups.
 constexpr std::array kSmallEntryLimits{1200.0, 4000.0, 12000.0, 1e5};
 
-using FamilyFactory = std::function<std::unique_ptr<BoundFamily>(const Puzzle&, const RuleTable&,
-                                                                 const PositionSpace&)>;
+using FamilyFactory = std::unique_ptr<BoundFamily> (*)(const Puzzle&, const RuleTable&,
+                                                       const PositionSpace&);
 
 std::unique_ptr<BoundFamily> create_small_additive_family(const Puzzle& puzzle,
                                                           const RuleTable& rules,
@@ -70,8 +69,7 @@ struct FamilyCoverage {
 };
 
 // Verifies every level, on one seed in 4 without some steps and stops.
-void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
-                   FamilyCoverage& coverage) {
+void verify_family(FamilyFactory create_family, std::uint64_t seed, FamilyCoverage& coverage) {
   std::mt19937_64 random(~seed);
   const Puzzle puzzle = generate_bound_puzzle(seed);
   const RuleTable rules =
@@ -87,7 +85,9 @@ void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
     SCOPED_TRACE(testing::Message() << "seed=" << seed << " level=" << level);
     const auto bound = family->build_bound(level, 0, {});
     if (!bound) continue;
-    EXPECT_TRUE(bound->is_consistent() || puzzle.metric == Metric::kPiece);
+    const bool can_have_floors = create_family == create_small_anonymous_family && level > 0 &&
+                                 puzzle.metric == Metric::kPiece;
+    EXPECT_TRUE(bound->is_consistent() || can_have_floors);
     EXPECT_LE(bound->get_byte_count(), family->estimate_cost(level).peak_byte_count);
     const std::vector<MoveBound> bounds = evaluate_positions(*space, *bound, graph->positions);
     ASSERT_NO_FATAL_FAILURE(verify_bounds(*graph, bounds, bound->is_consistent()));
@@ -109,7 +109,7 @@ void verify_family(const FamilyFactory& create_family, std::uint64_t seed,
 
 class TableBoundsTest : public testing::TestWithParam<std::uint64_t> {
  protected:
-  static void verify_shard(const FamilyFactory& create_family) {
+  static void verify_shard(FamilyFactory create_family) {
     FamilyCoverage coverage;
     for (std::uint64_t index = 0; index < kSeedsPerShard; ++index) {
       ASSERT_NO_FATAL_FAILURE(
@@ -154,8 +154,8 @@ TEST(GreatestBoundTest, LastLevelIsTheGreaterOfBothLastLevels) {
     const auto family = combine_families(std::move(additive), std::move(anonymous));
     EXPECT_EQ(evaluate_last_level(*family), expected_bounds);
     const auto bound = family->build_bound(0, 0, {});
-    verify_bounds(*graph, evaluate_positions(*space, *bound, graph->positions),
-                  bound->is_consistent());
+    EXPECT_TRUE(bound->is_consistent());
+    verify_bounds(*graph, evaluate_positions(*space, *bound, graph->positions));
     mixed_count +=
         static_cast<int>(expected_bounds != first_bounds && expected_bounds != second_bounds);
   }
