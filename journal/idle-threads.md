@@ -39,3 +39,24 @@ Smaller tasks everywhere cost about as much CPU time as they save waiting, so I 
 
 **Left.** The widest rounds are 80 to 95% busy. While the frontier grows, single tasks build large tables and take 2 to 6 times the ideal
 round. `sliding-piece-2g` still spends 1 s in single-task rounds. Sorting the tasks by their true time would gain at most 14%.
+
+## Visits and tables
+
+A timeline of all tasks on an idle machine with 32 threads (Zen 3) showed that the longest task decided most rounds before and after
+the widest ones. Those tasks had many thin bands, whose bytes say little about their time, or built tables.
+
+| seconds and busy share; single runs, or the worse of two | before | a load per visit, and a quarter of the samples | **and all tables in the first step** | and tasks of a third |
+| --- | --: | --: | --: | --: |
+| `sliding-step-2g` | 2.40, 57% | 2.22, 62% | 2.15, 63% | 2.32, 63% |
+| `sliding-piece-2g` | 6.02, 65% | 5.44, 73% | 5.14, 76% | 5.45, 76% |
+| `tray-3-0-piece` | 1.90, 52% | 1.78, 57% | 1.57, 65% | 1.74, 65% |
+| `tray-2-3-slide` | 2.55, 52% | 2.20, 62% | 1.97, 70% | 2.00, 70% |
+| `tray-2-1-step` | 1.76, 44% | 1.48, 53% | 1.36, 60% | 1.47, 59% |
+| `tray-1-2-piece` | 1.75, 47% | 1.55, 53% | 1.41, 63% | 1.50, 64% |
+| `untuned-sliding-4x8` | 0.61, 34% | 0.52, 40% | 0.50, 46% | 0.52, 44% |
+
+Smaller tasks again cost what they saved. The last two designs reach under a third of their placements, so the unused tables add 7 to
+12% of CPU time and 6 to 12% of memory. Only one machine with at least 8 threads builds them, and only if that takes under about half a second.
+
+**Left** in `sliding-step-2g`, with the smaller tasks: 0.3 s between rounds, in which one thread plans; 0.14 s of thin depths of positions,
+with 0.05 s for the plan; and 0.1 s for the start, the trace and the exit. Planning a round during the one before it was not tried.

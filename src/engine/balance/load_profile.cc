@@ -25,6 +25,11 @@ KeyWord find_sample_prefix(const LoadSample& sample) {
   return sample.half_chunk_index % 2 == 0 ? chunk->first_prefix : chunk->last_prefix;
 }
 
+std::uint64_t compute_run_load(const WeightedRuns& list, const StoredRun& run) {
+  return list.key_load *
+         (list.counts_chunks ? run.get_index()->chunks.size() : run.get_digest().count);
+}
+
 }  // namespace
 
 std::uint64_t compute_total_load(const SumList& digests) {
@@ -42,8 +47,8 @@ std::vector<WeightedRuns> weight_runs(const RunTable& runs) {
 
 std::uint64_t compute_load(const std::vector<WeightedRuns>& lists) {
   std::uint64_t load = 0;
-  for (const auto& [runs, key_load] : lists) {
-    for (const auto& run : runs) load += key_load * run->get_digest().count;
+  for (const WeightedRuns& list : lists) {
+    for (const auto& run : list.runs) load += compute_run_load(list, *run);
   }
   return load;
 }
@@ -57,14 +62,16 @@ LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max
   std::vector<std::shared_ptr<const Run>> indices;
   std::vector<LoadSample> samples;
   samples.reserve(max_sample_count);
-  for (const auto& [runs, key_load] : lists) {
-    for (const auto& run : runs) {
-      const std::uint64_t run_load = key_load * run->get_digest().count;
+  for (const WeightedRuns& list : lists) {
+    if (list.key_load == 0) continue;
+    const std::uint64_t tolerance = list.counts_chunks ? UINT32_MAX : step / list.key_load;
+    for (const auto& run : list.runs) {
+      const std::uint64_t run_load = compute_run_load(list, *run);
       if (offset < run_load) {
         const Run* index = indices.emplace_back(run->get_index()).get();
         for (; offset < run_load; offset += step) {
           const std::uint64_t half = offset * 2 * index->chunks.size() / run_load;
-          samples.push_back({index->chunks, half, offset / key_load, step / key_load});
+          samples.push_back({index->chunks, half, offset / list.key_load, tolerance});
         }
       }
       offset -= run_load;

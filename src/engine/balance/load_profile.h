@@ -20,6 +20,7 @@ std::uint64_t compute_total_load(const SumList& digests);
 struct WeightedRuns {
   std::span<const std::shared_ptr<StoredRun>> runs;
   std::uint64_t key_load = 1;
+  bool counts_chunks = false;  // If set, a whole chunk has the load of one key.
 };
 
 // Returns `runs` with the weights of kRoleLoads.

@@ -29,6 +29,17 @@ TEST_F(LoadProfileTest, WeightsKeysByRole) {
   EXPECT_EQ(weighted.get_load({2 * kProfileKeyCount, kMaxPrefix}), 0);
 }
 
+TEST_F(LoadProfileTest, WeightsChunksRegardlessOfTheirKeys) {
+  constexpr std::uint64_t kChunkLoad = 1000;
+  const RunList single_key_runs{store.add_keys({kProfileKeyCount})};
+  const LoadProfile weighted({{runs[kOlderRole], kChunkLoad, /*counts_chunks=*/true},
+                              {single_key_runs, kChunkLoad, /*counts_chunks=*/true}},
+                             1'000'000);
+  EXPECT_NEAR(weighted.get_load({kProfileKeyCount, kMaxPrefix}), kChunkLoad, 10);
+  EXPECT_NEAR(weighted.get_load({0, kProfileKeyCount - 1}),
+              kChunkLoad * runs[kOlderRole][0]->get_index()->chunks.size(), 10);
+}
+
 TEST_F(LoadProfileTest, CutsAtNearbyPowerOfTwo) {
   EXPECT_EQ(profile.cut_interval({}, 30'000), (PrefixInterval{0, 32'767}));
   EXPECT_EQ(profile.cut_interval({}, 90'000), PrefixInterval());

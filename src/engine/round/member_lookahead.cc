@@ -9,13 +9,24 @@
 
 namespace neroli {
 
-RoundPlan MemberTable::plan_preparation() const {
+// A task that builds tables takes several times as long as its load predicts, while the other
+// threads wait. A search without limits that has converted probably visits almost all bands.
+bool MemberTable::should_prepare_all_tables() const {
+  constexpr std::size_t kMinThreadCount = 8;
+  constexpr std::uint64_t kMaxLoadPerThread = 150'000;  // About half a second.
+  const std::size_t thread_count = context_->node.memory.thread_count;
+  const auto& options = context_->invite.options();
+  return has_matrices() && table_loads_ && !state_.is_replay() && !is_single_task_round() &&
+         static_cast<RepresentationKind>(state_.representation_kind()) ==
+             RepresentationKind::kAuto &&
+         state_.members_size() == 1 && thread_count >= kMinThreadCount &&
+         get_table_load() <= kMaxLoadPerThread * thread_count && options.max_positions() == 0 &&
+         !options.solution_only();
+}
+
+void MemberTable::plan_preparation_tasks(RoundPlan& plan) const {
   // The next round waits for the running tasks, which take a few milliseconds.
   constexpr std::uint64_t kTaskLoad = 500;
-  if (state_.action() != wire::ROUND_ACTION_STEP ||
-      partition_plan_.target_shares.size() != partition_plan_.output_width)
-    return {};
-  RoundPlan plan;
   for (IntervalSet& intervals : divide_intervals(
            *table_loads_,
            intersect_intervals(unprepared_intervals_,
@@ -23,6 +34,14 @@ RoundPlan MemberTable::plan_preparation() const {
            1, kTaskLoad, kTaskLoad)) {
     plan.tasks.emplace_back(PreparationTask{std::move(intervals)});
   }
+}
+
+RoundPlan MemberTable::plan_preparation() const {
+  if (state_.action() != wire::ROUND_ACTION_STEP ||
+      partition_plan_.target_shares.size() != partition_plan_.output_width)
+    return {};
+  RoundPlan plan;
+  plan_preparation_tasks(plan);
   plan.input = create_round_input();
   return plan;
 }

@@ -296,6 +296,10 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                         std::max(compute_load(weight_runs(runs)) / thread_count / kTasksPerThread,
                                  min_key_count * kLoadPerKey));
   }
+  if (should_prepare_all_tables()) {
+    plan_preparation_tasks(plan);
+    unprepared_intervals_.clear();
+  }
   add_step_tasks(plan, runs, subtract_intervals(open_intervals, lookahead.list_intervals()),
                  max_load);
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
@@ -351,14 +355,22 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
                                  std::uint64_t max_load) const {
   if (intervals.empty()) return;
   const NodeResources& node = context_->node;
-  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
-  const std::uint64_t load = compute_load(weighted_runs);
+  std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
+  const std::uint64_t key_load = compute_load(weighted_runs);
   std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
-  if (!is_single_task_round() && (node.memory.thread_count > 1 || load > max_load)) {
-    const std::uint64_t part_count = load / max_load + 6 * node.memory.thread_count;
+  if (!is_single_task_round() && (node.memory.thread_count > 1 || key_load > max_load)) {
+    // The visit of a matrix takes several microseconds, however few positions it has.
+    constexpr std::uint64_t kMatrixVisitLoad = 256;
+    const bool counts_visits = has_matrices() && node.memory.thread_count > 1;
+    if (counts_visits) weighted_runs.push_back({runs[kPreviousRole], kMatrixVisitLoad, true});
+    const std::uint64_t load = compute_load(weighted_runs);
+    const std::uint64_t min_load =
+        get_min_task_key_count() * kLoadPerKey * (load + 1) / (key_load + 1);
+    std::uint64_t part_count = load / max_load + 6 * node.memory.thread_count;
+    // All threads wait for the samples, and a round of matrices is short.
+    if (counts_visits) part_count = std::min(part_count, load / min_load) / 4;
     interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
-                                      intervals, node.memory.thread_count,
-                                      get_min_task_key_count() * kLoadPerKey, max_load);
+                                      intervals, node.memory.thread_count, min_load, max_load);
   }
   for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
     plan.tasks.emplace_back(std::move(task));

@@ -114,6 +114,8 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool can_look_ahead() const;
   [[nodiscard]] bool has_watermarks() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_lookahead_input() const;
+  [[nodiscard]] bool should_prepare_all_tables() const;
+  void plan_preparation_tasks(RoundPlan& plan) const;
   [[nodiscard]] RoundPlan plan_preparation() const;
   void plan_sealed_lookahead(RoundPlan& plan);
 
