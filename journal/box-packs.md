@@ -34,7 +34,7 @@ Walls are one more thing that a mutation adds or removes. A loss was accepted wi
 
 Only S = 26 differs beyond the noise. Mutating goal positions, which keeps every candidate solvable, gained nothing. Nine of these 267 walks
 reached 50. With the attempt's limit of 80 million, seed 1 found a lot of the known maximum, 60 moves, in its 18th attempt and 63 CPU seconds, and
-three of 58 on the way.
+three of 58 on the way. That was luck: seeds 2 to 4 found no 60 in 170 CPU seconds each.
 
 The profile is flat: no function has 7%. A hash search on bitboards was estimated at 2 to 3 times the speed, and not written.
 
