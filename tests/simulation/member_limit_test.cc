@@ -250,8 +250,11 @@ TEST_F(OversizedJobTest, WaitingJobsDoNotBlockTheQueue) {
   EXPECT_EQ(job_.cluster.get_service(1).get_metrics().running_search_count, 0);
   simulator_.run_for(2s);  // The last search frees its tables in the background.
   // The budget of the progress, and 1 KiB for each job's record.
-  EXPECT_LE(simulator_.get_environment(1).memory_accountant.get_reserved_bytes(),
-            (1'000'000 / 16) + (1024 * job_ids.size()));
+  for (const NodeId node_id : {1, 2}) {
+    EXPECT_LE(simulator_.get_environment(node_id).memory_accountant.get_reserved_bytes(),
+              (1'000'000 / 16) + (1024 * job_ids.size()))
+        << "node_id=" << node_id;
+  }
   job_.submit_job(1, {.force = true});
   EXPECT_TRUE(job_.wait_for_end(1).outcome);
   for (std::size_t index = 1; index + 1 < job_ids.size(); ++index)

@@ -306,6 +306,9 @@ void JobDriver::end_job(JobEnd outcome) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
   stop_job();
   node_.remove_job(request_.job_id);
+  // The job can then wait for minutes, and the nodes would keep their logs until it ends.
+  if (std::holds_alternative<MemoryShortage>(outcome))
+    node_.discard_job(request_.job_id, host_.list_live_nodes());
   handle_end_(std::move(outcome));
 }
 

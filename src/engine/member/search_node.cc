@@ -227,6 +227,26 @@ void SearchNode::remove_job(const std::string& job_id) {
   release_puzzle(shared);
 }
 
+void SearchNode::discard_job(const std::string& job_id, std::vector<NodeId> node_ids) {
+  wire::SearchCall call;
+  call.set_job_id(job_id);
+  call.mutable_discard()->set_attempt_number(attempt_count_);
+  // The other nodes send copies of their entries to this one until they reply.
+  call_nodes(call, std::move(node_ids), [this, call](const GatherReplies& /*replies*/) {
+    handle_discard(resources_.node_id, call);
+  });
+}
+
+void SearchNode::handle_discard(NodeId driver_id, const wire::SearchCall& call) {
+  const auto found = jobs_.find(call.job_id());
+  if (found == jobs_.end()) return;
+  const Job& job = found->second;
+  if (job.driver_id && (job.driver_id != driver_id || job.invites.at(driver_id).attempt_number() >
+                                                          call.discard().attempt_number()))
+    return;
+  remove_job(call.job_id());
+}
+
 void SearchNode::release_puzzle(MemberJob& shared) {
   if (shared.prepared) {
     // The callers still hold the puzzle, and the last reference must not be theirs.
@@ -367,6 +387,9 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
     reply(handle_leave_(call.job_id(), origin).SerializeAsString());
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
+  } else if (call.has_discard()) {
+    handle_discard(origin, call);
+    reply({});
   } else if (call.has_query_activity()) {
     if (const auto member = members_.find(call.query_activity().attempt_id());
         member != members_.end() && call.query_activity().is_driver_paused())

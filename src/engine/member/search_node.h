@@ -49,6 +49,8 @@ class SearchNode {
   // Removes the members, counters and log of a job, or of each job that satisfies `is_ended`.
   void remove_job(const std::string& job_id);
   void remove_jobs(const std::function<bool(const std::string&)>& is_ended);
+  // Removes a job that this node has driven here and on `node_ids`, although it has not ended.
+  void discard_job(const std::string& job_id, std::vector<NodeId> node_ids);
 
   // Frees the tables of the job's puzzle. Its next attempt builds them again.
   void release_puzzle(MemberJob& shared);
@@ -94,6 +96,7 @@ class SearchNode {
   void read_files();
   NodeResources plan_attempt_resources(const wire::Invite& invite);
   void record_analysis_progress(const std::string& job_id, const wire::AnalysisProgress& analysis);
+  void handle_discard(NodeId driver_id, const wire::SearchCall& call);
   void handle_message(NodeId sender, std::string message);
   void handle_copy_part(NodeId sender, wire::CopyPart part);
   void handle_relayed_frame(std::string message);
