@@ -80,7 +80,8 @@ Single runs on four threads of a loaded machine.
 | The goal pieces' bound decodes columns. | Two unsolvable 9×9 lots took 1.0 times as long as with 0.4.1, instead of 1.2 and 1.3. |
 | A key costs its neighbors / 8, and a distant goal needs the gain only at a reachable depth. | Transeuropa has 22 to 47 after 120 s, instead of 14 to 206. |
 | A stopped construction continues from a log of its steps. | A test builds tables in calls that each have a quarter of the time. |
-| Large tables count on up to 16 threads, and the first increment follows the growth. | Not measured on many threads. |
+| Large tables count on up to 16 threads, and the first increment follows the growth. | With 32 threads on four cores, Climb Pro 24 changes its method after 230 CPU s. |
+| The cost of the current tables is deducted from the allowance for the next. Floors had added levels that cost less than twice the last. | Random tray 7 takes 7.9 CPU s instead of 9.8; it took 8.2 before the floors. |
 
 **Wrong guesses:** that the logistic forecast recognizes a hopeless search; Transeuropa stayed exhaustive with it. That a search may always cost 6 times the last; one
 of a 24-puzzle grew by more and was ended late, which took 62 CPU s instead of 41.

@@ -138,7 +138,10 @@ class BoundPlanner {
     // The next search counts for less than its work, since new tables save only a part of that.
     const std::uint64_t next_work = predict_search_work();
     const std::uint64_t saved_work = next_work / kTargetGrowth;
-    earned_work += progress_.search_work() + saved_work;
+    // The work that has paid for the current tables does not count again.
+    const std::uint64_t paid_work = std::min(
+        progress_.search_work(), convert_to_keys(catalog_.estimate_cost(progress_.level())));
+    earned_work += progress_.search_work() - paid_work + saved_work;
     const bool is_last_search =
         next_work > 0 && !progress_.best_known_solution().empty() &&
         plan_.lower_bound() + progress_.limit_increment() >= progress_.best_known_move_count();
