@@ -82,6 +82,8 @@ Single runs on four threads of a loaded machine.
 | A stopped construction continues from a log of its steps. | A test builds tables in calls that each have a quarter of the time. |
 | Large tables count on up to 16 threads, and the first increment follows the growth. | With 32 threads on four cores, Climb Pro 24 changes its method after 230 CPU s. |
 | The cost of the current tables is deducted from the allowance for the next. Floors had added levels that cost less than twice the last. | Random tray 7 takes 7.9 CPU s instead of 9.8; it took 8.2 before the floors. |
+| The forecast keeps the measured growth when the level changes. It had assumed 3 where it was 9, and then ended a search after 20 CPU s. | Korf's 24-puzzle 38 takes 34 CPU s instead of 50. |
+| The last limit fits `max_seconds`. A search that the timeout ends proves nothing, and with a growth of 3 it can have had 2/3 of the time. | See [the forecast](table-floors.md#forecast). |
 
 **Wrong guesses:** that the logistic forecast recognizes a hopeless search; Transeuropa stayed exhaustive with it. That a search may always cost 6 times the last; one
 of a 24-puzzle grew by more and was ended late, which took 62 CPU s instead of 41.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <chrono>
 #include <cmath>
 #include <numeric>
 #include <optional>
@@ -27,6 +28,8 @@ namespace {
 
 // The limits are chosen so that each search costs about this many times the one before it.
 constexpr std::uint64_t kTargetGrowth = 3;
+// The last search before max_seconds is planned to take this share of the remaining time.
+constexpr double kFinalSearchTimeShare = 0.8;
 // A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
 constexpr std::uint64_t kProbeTableDivisor = 8;
 constexpr std::uint64_t kDistantGoalTableDivisor = 4;
@@ -152,8 +155,10 @@ class BoundPlanner {
     plan_.mutable_next_phase()->set_move_limit(choice.move_limit ? *choice.move_limit
                                                                  : choose_move_limit());
     // Tables that depend on the limit refute it, or keep only optimal solutions, at every level.
-    std::uint64_t max_work =
-        choice.move_limit ? UINT64_MAX : std::max(find_next_level_work(), 2 * next_work);
+    // No time remains to repeat a final search.
+    std::uint64_t max_work = choice.move_limit || find_final_limit()
+                                 ? UINT64_MAX
+                                 : std::max(find_next_level_work(), 2 * next_work);
     if (progress_.has_max_search_work()) max_work = std::min(max_work, progress_.max_search_work());
     progress_.set_max_phase_work(max_work);
   }
@@ -161,9 +166,7 @@ class BoundPlanner {
   // Returns 0 before the first search with the current tables.
   [[nodiscard]] std::uint64_t predict_search_work() const {
     constexpr std::uint64_t kMaxGrowth = 16;
-    const std::uint64_t growth =
-        progress_.previous_work() == 0 ? 0 : progress_.last_work() / progress_.previous_work();
-    return progress_.last_work() * std::clamp(growth, kTargetGrowth, kMaxGrowth);
+    return progress_.last_work() * std::clamp(progress_.work_growth(), kTargetGrowth, kMaxGrowth);
   }
 
   void end_trial() {
@@ -366,6 +369,21 @@ class BoundPlanner {
     return UINT64_MAX;
   }
 
+  // Returns the greatest limit that a search is expected to refute within max_seconds, unless the
+  // time suffices for two more increments.
+  [[nodiscard]] std::optional<std::uint64_t> find_final_limit() const {
+    using Seconds = std::chrono::duration<double>;
+    const Seconds max_time(context_.invite.options().max_seconds());
+    if (max_time == Seconds::zero() || progress_.last_microseconds() == 0) return std::nullopt;
+    const double time_ratio = kFinalSearchTimeShare *
+                              (max_time - get_reported_search_time(state_)) /
+                              std::chrono::microseconds(progress_.last_microseconds());
+    const double increment_count = std::log(std::max(time_ratio, 1.0)) / std::log(kTargetGrowth);
+    if (increment_count >= 2) return std::nullopt;
+    return progress_.last_limit() +
+           static_cast<std::uint64_t>(increment_count * progress_.limit_increment());
+  }
+
   // A limit above the optimum only costs time, and the best known solution is within its own.
   std::uint32_t choose_move_limit() {
     if (progress_.previous_work() > 0 && progress_.last_work() > 0) {
@@ -378,8 +396,8 @@ class BoundPlanner {
           std::lround(factor * (progress_.last_limit() - progress_.previous_limit())));
     }
     const std::uint32_t increment = progress_.limit_increment();
-    const std::uint64_t limit =
-        std::max<std::uint64_t>(plan_.lower_bound(), progress_.last_limit() + increment);
+    const std::uint64_t limit = std::max<std::uint64_t>(
+        plan_.lower_bound(), find_final_limit().value_or(progress_.last_limit() + increment));
     std::uint64_t max_limit = progress_.best_known_solution().empty()
                                   ? kInfiniteBound - 1
                                   : progress_.best_known_move_count();

@@ -4,6 +4,7 @@
 
 #include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/protocol/round_summary.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/test_helpers.h"
 
@@ -62,6 +63,35 @@ TEST(BoundPlannerTest, RepeatsAnAbandonedTrialAfterMoreExhaustiveWork) {
   state.set_phase_work(16 * trial_work);
   ASSERT_TRUE(is_bound_probe_due(state, context));
   EXPECT_GT(plan_bounded_search(state, context, {}).progress().max_search_work(), 2 * trial_work);
+}
+
+// The last search has refuted the limit 100 in 10 s, and 10 more moves triple the time.
+TEST(BoundPlannerTest, FitsTheLastLimitToMaxSeconds) {
+  const auto choose_limit = [](double max_seconds) {
+    wire::Invite invite = create_invite(R"({"metric": "step",
+        "start": ["ABCD", "EFGH", "IJKL", "MON."], "goal": ["ABCD", "EFGH", "IJKL", "MNO."]})");
+    invite.mutable_options()->set_max_seconds(max_seconds);
+    const AttemptContext context({}, "job", invite);
+    wire::SearchState state = create_initial_state(invite);
+    wire::Phase phase;
+    phase.set_kind(wire::PHASE_KIND_PLANNING);
+    phase.mutable_tables()->set_level(0);
+    begin_phase(state, phase);
+    state.set_action(wire::ROUND_ACTION_PLAN);
+    state.set_lower_bound(101);
+    add_sum(*state.mutable_counters(), kSearchMicrosecondCounter, 20'000'000);
+    wire::BoundProgress& progress = *state.mutable_bound_progress();
+    progress.set_next_level(context.prepared->bounds.get_level_count());
+    progress.set_last_limit(100);
+    progress.set_last_microseconds(10'000'000);
+    progress.set_limit_increment(10);
+    return plan_bounded_search(state, context, {}).next_phase().move_limit();
+  };
+  EXPECT_EQ(choose_limit(0), 110);
+  EXPECT_EQ(choose_limit(140), 110);
+  EXPECT_EQ(choose_limit(120), 118);
+  EXPECT_EQ(choose_limit(45), 106);
+  EXPECT_EQ(choose_limit(15), 101);
 }
 
 // A RepresentationError would take the exhaustive search back to depth 0.

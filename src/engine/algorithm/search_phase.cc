@@ -1,6 +1,7 @@
 #include "engine/algorithm/search_phase.h"
 
 #include <algorithm>
+#include <chrono>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/bound_planner.h"
 #include "engine/algorithm/key_selection.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/protocol/round_summary.h"
 
 namespace neroli {
@@ -188,6 +190,8 @@ class BoundedPhase final : public SolutionPhase {
   // Its counts are not those of the puzzle's depths, so they enter no histogram.
   void apply_step_results(wire::SearchState& state, const wire::RoundSummary& summary,
                           const PositionSpace& space) const override {
+    if (state.depth() == 0)
+      state.mutable_bound_progress()->set_start_microseconds(get_search_microseconds(state));
     for (const wire::DepthCount& count : summary.depth_counts())
       state.set_progress(state.progress() + count.position_count());
     state.set_min_pruned_length(
@@ -221,6 +225,10 @@ class BoundedPhase final : public SolutionPhase {
     return kBoundedPositionWork * count_phase_positions(state);
   }
 
+  static std::uint64_t get_search_microseconds(const wire::SearchState& state) {
+    return get_reported_search_time(state) / std::chrono::microseconds(1);
+  }
+
   static void end_with_solution(wire::SearchState& state) {
     state.set_has_bounded_solution(true);
     raise_lower_bound(state, state.goal_depth());
@@ -238,10 +246,15 @@ class BoundedPhase final : public SolutionPhase {
     raise_lower_bound(state, phase.tables().has_move_limit() ? phase.move_limit() + 1
                                                              : state.min_pruned_length());
     wire::BoundProgress& progress = *state.mutable_bound_progress();
+    if (progress.last_work() > 0) progress.set_work_growth(get_work(state) / progress.last_work());
     progress.set_previous_limit(progress.last_limit());
     progress.set_previous_work(progress.last_work());
     progress.set_last_limit(phase.move_limit());
     progress.set_last_work(get_work(state));
+    // A recovery can lose the time that a failed member had reported.
+    const std::uint64_t start_microseconds = progress.start_microseconds();
+    progress.set_last_microseconds(std::max(get_search_microseconds(state), start_microseconds) -
+                                   start_microseconds);
   }
 };
 
