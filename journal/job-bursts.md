@@ -23,6 +23,7 @@ The widths of each job by depth showed the second cause; the first was found by 
 | --- | --- | --- | --- | --- |
 | 20 of `sliding-step-100m`, 120 nodes | 2.45 | 1.56 | 0.90 | 0.64 for one job alone on six nodes |
 | 9 of `sliding-step-2g`, 54 nodes | 10.2 | | 6.9 | 5.9 for the fastest job of the burst |
+| 100 of `sliding-slide-30m`, 600 nodes | 1.67 | | 1.14 | |
 
 In the second row, the members that joined fell from 200 to 78, the handovers from 4 to 0, and the bytes sent from 5.5 to 4.2 GB.
 
