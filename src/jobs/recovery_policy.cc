@@ -12,6 +12,8 @@ namespace {
 
 // Long enough for a reboot of the absent node's machine.
 constexpr std::chrono::minutes kAbsentNodeTimeout{10};
+// Each retry recomputes the rejected step, so a mismatch that recurs this often is deterministic.
+constexpr std::uint32_t kMaxMismatchCount = 8;
 
 bool has_memory(const RecoverySituation& situation, const NodeCondition& node) {
   return node.capacity_bytes >= situation.min_capacity_bytes;
@@ -130,7 +132,12 @@ RecoveryDecision decide_recovery(const RecoverySituation& situation) {
     RecoveryDecision decision = decide_without_memory(situation);
     if (decision.action != RecoveryAction::kRun) return decision;
   }
-  return driver.storage_fault ? decide_without_storage(situation) : RecoveryDecision{};
+  if (driver.storage_fault) return decide_without_storage(situation);
+  if (situation.mismatch_count < kMaxMismatchCount) return {};
+  return {RecoveryAction::kFail,
+          fmt::format("{} attempts without progress have failed a consistency check ({}); this is "
+                      "a hardware fault or a bug in neroli",
+                      situation.mismatch_count, situation.mismatch_detail)};
 }
 
 }  // namespace neroli

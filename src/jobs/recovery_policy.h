@@ -37,6 +37,9 @@ struct RecoverySituation {
   // The history: how long the job has waited for a larger node, and for a working disk.
   Duration memory_wait_time{};
   Duration storage_wait_time{};
+  // The attempts since the last progress whose data was inconsistent, and the last one's cause.
+  std::uint32_t mismatch_count = 0;
+  std::string mismatch_detail = {};
 };
 
 enum class RecoveryAction : std::uint8_t {
@@ -57,7 +60,7 @@ struct RecoveryDecision {
 // Decides how a job continues on its driver. The fittest node drives. Fitness is, in this order:
 // being able to run the job, having min_capacity_bytes, not stopping, and not leaving. If that node
 // is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
-// Performs no I/O and reads no clock.
+// It also fails if its attempts keep ending in a mismatch. Performs no I/O and reads no clock.
 RecoveryDecision decide_recovery(const RecoverySituation& situation);
 
 }  // namespace neroli

@@ -33,6 +33,8 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) {
     recent_.first_rejected_step = std::min(recent_.first_rejected_step, step);
     recent_.has_mismatch = true;
+    ++recent_.mismatch_count;
+    recent_.mismatch_detail = failure.detail();
     record_probe("engine.rejected_step");
   }
   FailureResponse response;

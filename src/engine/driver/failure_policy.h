@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <set>
+#include <string>
 #include <utility>
 
 #include "engine/resources/attempt_context.h"
@@ -37,12 +38,16 @@ class FailurePolicy {
   // Returns true once after digests have differed. The entries from the next resumed step on can
   // be the cause, so they must not be used again.
   bool take_mismatch() { return std::exchange(recent_.has_mismatch, false); }
+  [[nodiscard]] std::uint32_t get_mismatch_count() const { return recent_.mismatch_count; }
+  [[nodiscard]] const std::string& get_mismatch_detail() const { return recent_.mismatch_detail; }
 
  private:
   // The failures since the search last passed max_progress_.
   struct RecentFailures {
     std::uint32_t attempt_count = 0;
     std::uint32_t lost_trace_entry_count = 0;
+    std::uint32_t mismatch_count = 0;
+    std::string mismatch_detail;  // Of the last one.
     bool has_mismatch = false;
     std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
     std::uint64_t first_rejected_step = ~std::uint64_t{0};

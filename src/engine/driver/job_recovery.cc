@@ -139,7 +139,9 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
           "no node has the memory for the bit matrices of this search; raise --memory, "
           "or submit the puzzle with representation=auto",
       .memory_wait_time = now - memory_wait_start_time_.value_or(now),
-      .storage_wait_time = now - storage.first_decline_time.value_or(now)};
+      .storage_wait_time = now - storage.first_decline_time.value_or(now),
+      .mismatch_count = failure_policy_.get_mismatch_count(),
+      .mismatch_detail = failure_policy_.get_mismatch_detail()};
   if (request_.options.representation == RepresentationKind::kAuto) {
     situation.fallback_delay = std::min<Duration>(
         std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),

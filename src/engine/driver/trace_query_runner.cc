@@ -131,7 +131,7 @@ struct TraceQueryRunner::Work {
   std::optional<std::vector<KeyWord>> found_keys;
   TraceResult result;
   bool has_ended = false;
-  bool has_failed = false;
+  std::optional<wire::Failure> failure;
   std::optional<RepresentationError> limit_error;
 };
 
@@ -163,7 +163,7 @@ void TraceQueryRunner::advance_trace() {
       [work = work_, task_time = node_.get_counters(context_->job_id)->thread_wait_time,
        &clock = *node_.get_environment().clock] {
         task_time->run_task(clock, [&] {
-          work->has_failed = capture_failure([&] { work->run_within_limits(); }).has_value();
+          work->failure = capture_failure([&] { work->run_within_limits(); });
         });
       },
       [this, weak_self = weak_from_this()] {
@@ -171,9 +171,9 @@ void TraceQueryRunner::advance_trace() {
         if (!self || work_->stopper.get_token().stop_requested()) return;
         if (work_->limit_error) {
           handle_representation_error_(*work_->limit_error);
-        } else if (work_->has_failed) {
+        } else if (work_->failure) {
           report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
-                         "the trace layers admit no path");
+                         "the trace layers admit no path: " + work_->failure->detail());
         } else if (!work_->has_ended) {
           query_layer(0);
         } else {
