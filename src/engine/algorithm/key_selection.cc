@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "search/representation_catalog.h"
 
 namespace neroli {
 
@@ -22,7 +23,7 @@ void select_goal(wire::SearchState& state, const wire::RoundSummary& summary,
   add_selected_keys(goals, Key(summary.selected_keys().begin(), summary.selected_keys().end()),
                     summary.goal_delay());
   state.set_goal_depth(state.depth() + goals.goal_delay());
-  if (goals.goal_delay() > 0) {
+  if (goals.goal_delay() > 0 && state.representation_id() == kWeightedPositions.encode_id()) {
     record_probe("engine.delayed_goal");
     state.set_has_delayed_goal(true);
   }

@@ -54,6 +54,14 @@ wire::HashedPositions choose_hashed_positions(const wire::SearchState& state,
   return puzzle.goals.empty() ? wire::HASHED_POSITIONS_ALL : positions;
 }
 
+// Returns true if expanding the goal's depth can cost many times as much as all depths before it.
+bool has_steep_growth(const wire::SearchState& state) {
+  constexpr std::uint64_t kMinGrowthFactor = 8;
+  const SumList& histogram = state.depth_histogram();
+  const int size = histogram.size();
+  return size < 2 || histogram[size - 1] / kMinGrowthFactor >= histogram[size - 2];
+}
+
 void fill_counts(const wire::SearchState& state, PuzzleResult& result) {
   result.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
   result.reachable_positions =
@@ -140,6 +148,11 @@ class SolutionPhase : public EnumerationPhase {
                                              const PositionSpace& space) const override {
     StepOptions options = EnumerationPhase::get_step_options(state, puzzle, space);
     options.ends_at_goal = true;
+    // Any other phase can be abandoned, which would leave a pending goal behind.
+    if (state.phase().kind() != wire::PHASE_KIND_SOLUTION) return options;
+    options.tests_successors = has_steep_growth(state);
+    options.is_last_depth = state.depth() == state.goal_depth() &&
+                            !(state.goal_key().empty() && state.pending_goal_key().empty());
     return options;
   }
 

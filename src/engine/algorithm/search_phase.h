@@ -18,6 +18,8 @@ struct StepOptions {
   bool is_depth_queried = true;
   bool collects_goals = false;
   bool ends_at_goal = false;
+  bool tests_successors = false;
+  bool is_last_depth = false;
   std::optional<BoundChoice> bound_choice = std::nullopt;
   std::uint32_t move_limit = 0;
   wire::HashedPositions hashed_positions = wire::HASHED_POSITIONS_NONE;
@@ -42,8 +44,8 @@ class SearchPhase {
   // Returns true if a step may be followed by a conversion to another representation.
   [[nodiscard]] virtual bool allows_conversion() const = 0;
 
-  // A replay passes the result of create_replay_state, so options that change a step's runs must
-  // follow from state.phase and state.depth.
+  // A replay passes the result of create_replay_state, so options that change the runs that a
+  // later step reads must follow from state.phase and state.depth.
   [[nodiscard]] virtual StepOptions get_step_options(const wire::SearchState& state,
                                                      const Puzzle& puzzle,
                                                      const PositionSpace& space) const = 0;

@@ -168,7 +168,8 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     phase.end_phase(state);
   } else if (apply_bound_plan(state, summary)) {
     record_probe("engine.switch_to_bounded_search");
-  } else if (summary.representation_id() != 0 && !needs_goal_depth(state)) {
+  } else if (summary.representation_id() != 0 && !needs_goal_depth(state) &&
+             !phase.get_step_options(state, context.puzzle, *context.space).is_last_depth) {
     record_probe("engine.convert_representation");
     apply_choice(state, summary);
     state.set_action(wire::ROUND_ACTION_CONVERT);

@@ -151,6 +151,8 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.shrinks_sent_records = input.context->node.shrinks_sent_records;
   step.has_position_limit = input.position_limit != nullptr;
   step.ends_at_goal = input.step_options.ends_at_goal;
+  step.tests_successors = input.step_options.tests_successors;
+  step.is_last_depth = input.step_options.is_last_depth;
   step.bound = bound;
   step.move_limit = input.step_options.move_limit;
   std::optional<ComponentHasher> hasher;

@@ -105,6 +105,10 @@ class BlockStepper final : public DepthStepper {
     task.goal_writer.finish_runs();
     merge_dense_candidates(task);
     count_positions(task);
+    if (!task.output.smallest_goal && task.goal_successor) {
+      task.output.smallest_goal = std::move(task.goal_successor);
+      task.output.goal_delay = 1;
+    }
     if (task.bound_filter)
       task.output.min_pruned_length = task.bound_filter->get_min_pruned_length();
     if (input.collect_sample) sample_successors(task.output);
@@ -152,6 +156,7 @@ class BlockStepper final : public DepthStepper {
     RunWriter candidate_writer;
     RunWriter goal_writer;
     std::optional<BoundFilter> bound_filter;
+    std::optional<Key> goal_successor;
     // The runs of the output that drain_if_full has counted, and their size.
     std::size_t accepted_run_count = 0;
     std::size_t candidate_run_count = 0;
@@ -214,7 +219,7 @@ class BlockStepper final : public DepthStepper {
                       [&](auto keys) { add_parents(keys, task); });
     }
     if (batch_keys_.get_size() > 0) expand_batch(task);
-    task.accepted_writer.append_keys(task.prune_successors(find_new_successors()));
+    write_successors(find_new_successors(), task.accepted_writer, task);
     record_goals(task);
   }
 
@@ -254,8 +259,12 @@ class BlockStepper final : public DepthStepper {
   }
 
   void expand_batch(Task& task) {
+    // Implicit positions are found only by an expansion.
     const auto [successors, goal_keys, implicit_counts] =
-        generator_->expand_keys(batch_keys_.get_words());
+        task.input.is_last_depth && space_->get_reduction() == nullptr
+            ? MoveGenerator::Expansion{batch_keys_.get_words().first(0),
+                                       generator_->find_goal_keys(batch_keys_.get_words())}
+            : generator_->expand_keys(batch_keys_.get_words());
     const std::size_t parent_count = batch_keys_.get_size() / key_word_count_;
     if (task.input.hasher != nullptr)
       hash_positions(task.input.hashes_all_positions ? batch_keys_.get_words() : goal_keys,
@@ -331,8 +340,26 @@ class BlockStepper final : public DepthStepper {
                                      known_segments_);
   }
 
-  void write_candidates(std::span<KeyWord> keys, Task& task) const {
-    task.candidate_writer.append_keys(task.prune_successors(keys));
+  void write_successors(std::span<KeyWord> keys, RunWriter& writer, Task& task) {
+    if (task.input.tests_successors && task.input.find_smallest_goal &&
+        space_->get_reduction() == nullptr)
+      find_goal_successor(keys, task);
+    writer.append_keys(task.prune_successors(keys));
+  }
+
+  // This can run within generator_->expand_keys, so it needs a generator of its own.
+  void find_goal_successor(std::span<const KeyWord> keys, Task& task) {
+    while (!keys.empty() && !task.goal_successor) {
+      if (!goal_finder_) goal_finder_ = space_->create_move_generator();
+      const auto batch = keys.first(std::min(keys.size(), batch_size_));
+      keys = keys.subspan(batch.size());
+      if (const auto goal_keys = goal_finder_->find_goal_keys(batch); !goal_keys.empty())
+        task.goal_successor = space_->find_smallest_position(goal_keys.first(key_word_count_));
+    }
+  }
+
+  void write_candidates(std::span<KeyWord> keys, Task& task) {
+    write_successors(keys, task.candidate_writer, task);
     task.candidate_writer.finish_runs();
     drain_if_full(task);
   }
@@ -420,6 +447,7 @@ class BlockStepper final : public DepthStepper {
 
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
+  std::unique_ptr<MoveGenerator> goal_finder_;  // Created on demand.
   std::size_t key_word_count_;
   std::size_t successor_word_limit_;
   std::size_t batch_size_;  // In words.

@@ -51,6 +51,9 @@ struct StepInput {
   // The search ends with the depth of its first goal position, so that progress must not include
   // a position of a greater depth than the step's.
   bool ends_at_goal = false;
+  // With find_smallest_goal, the step may report any goal among its successors, with goal_delay 1.
+  bool tests_successors = false;
+  bool is_last_depth = false;  // No step reads the successors, so the step may omit them.
   // If not null, the step drops each successor whose depth plus bound exceeds move_limit. Only
   // unweighted single positions support it.
   const LowerBound* bound = nullptr;

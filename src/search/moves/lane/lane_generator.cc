@@ -62,17 +62,22 @@ class LaneGenerator final : public MoveGenerator {
   [[nodiscard]] bool can_omit_successors() const override { return true; }
   void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
 
-  Expansion expand_keys(std::span<const KeyWord> keys) override {
+  std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     word_count_ = hwy::DivCeil(batch_.get_key_count(), 8 * kSliceWordCount) * kSliceWordCount;
+    decode_keys();
+    find_goals();
+    return batch_.get_expansion().goal_keys;
+  }
+
+  Expansion expand_keys(std::span<const KeyWord> keys) override {
+    find_goal_keys(keys);
     std::fill_n(has_parent_.begin(), word_count_, 0);
     const std::size_t constant_count =
         std::ranges::find_if_not(
             layout_.groups,
             [&](const LaneGroup& group) { return batch_.is_constant(group.field); }) -
         layout_.groups.begin();
-    decode_keys();
-    find_goals();
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
       const KeyField field = layout_.groups[index].field;
       if (!find_moves(index)) continue;
