@@ -232,13 +232,16 @@ class BoardPlanner {
     board_class.has_gaps = has_gaps(piece_class.shape);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
+      board_class.reachable_anchors.set_bit(bit);
+      for (const int offset : board_class.shape.offsets) layout_.floor.set_bit(bit + offset);
+      if (!rules_.is_stop(class_index, get_cell_index(anchor))) {
+        board_class.non_stop_anchors.set_bit(bit);
+        // The generator of groups follows a path in tables of its own.
+        if (layout_.has_groups) continue;
+      }
       board_class.anchor_bits.push_back(bit);
       board_class.anchors.set_bit(bit);
-      if (!rules_.is_stop(class_index, get_cell_index(anchor)))
-        board_class.non_stop_anchors.set_bit(bit);
-      for (const int offset : board_class.shape.offsets) layout_.floor.set_bit(bit + offset);
     }
-    board_class.reachable_anchors = board_class.anchors;
     board_class.has_non_stop_anchors = board_class.non_stop_anchors != Bitboard{};
     board_class.horizontal = plan_axis(class_index, anchors, kRight, board_class);
     board_class.vertical = plan_axis(class_index, anchors, kDown, board_class);

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <ranges>
 #include <utility>
 
 #include "puzzle/definition.h"
 #include "puzzle/rule_keys.h"
 #include "search/keys/key_buffer.h"
+#include "search/moves/group/move_cache.h"
 #include "search/moves/group/zone_set.h"
 
 namespace neroli {
@@ -29,8 +31,9 @@ class GroupGenerator final : public MoveGenerator {
                      {table.anchors.data(), table.covered_zones->data(), index});
       has_plain_keys_ &= !table.has_sorted_list;
     }
-    for (std::size_t zone = 0; zone < occupants_.size(); ++zone)
-      all_zones_.words[zone / 64] |= std::uint64_t{1} << (zone % 64);
+    for (std::size_t zone = 0; zone < occupants_.size(); ++zone) all_zones_.add_zone(zone);
+    if (!tables.is_push && std::ranges::any_of(layout.classes, &BoardClass::has_non_stop_anchors))
+      move_cache_.emplace();
     // An empty result must be followed by padding too.
     successors_.reserve_words(0);
     goal_keys_.reserve_words(0);
@@ -45,16 +48,17 @@ class GroupGenerator final : public MoveGenerator {
   [[nodiscard]] std::size_t get_max_pass_move_count() const override { return 1; }
 
   std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
-    visit_positions(keys, [] {});
+    visit_positions(keys, [&](std::span<const KeyWord> key) { return can_be_goal(key); }, [] {});
     return goal_keys_.get_words();
   }
 
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     successors_.clear();
+    const auto accept_key = [](std::span<const KeyWord> /*key*/) { return true; };
     if (tables_.is_push) {
-      visit_positions(keys, [&] { add_pushes(); });
+      visit_positions(keys, accept_key, [&] { add_pushes(); });
     } else {
-      visit_positions(keys, [&] { add_carries(); });
+      visit_positions(keys, accept_key, [&] { add_carries(); });
     }
     return {successors_.get_words(), goal_keys_.get_words()};
   }
@@ -64,6 +68,9 @@ class GroupGenerator final : public MoveGenerator {
 
   static constexpr std::size_t kMaxBatchSize = 512;
   static constexpr std::size_t kMaxCellCount = 64 * Bitboard::kMaxWordCount;
+  // A group's ID has the class and the anchor of each member.
+  static constexpr int kMemberIdWidth = std::bit_width((kMaxPieceCount + 1) * kMaxCellCount);
+  static constexpr std::size_t kMaxCachedMemberCount = 64 / kMemberIdWidth;
 
   struct Piece {
     const GroupTables::Anchor* anchors = nullptr;
@@ -86,10 +93,11 @@ class GroupGenerator final : public MoveGenerator {
     unsigned directions = 0;  // In which the metric lets the move continue.
   };
 
-  // Decodes each key, tests the goals, and calls `visit`.
-  void visit_positions(std::span<const KeyWord> keys, const auto& visit) {
+  // Decodes each key that satisfies `is_needed`, tests the goals, and calls `visit`.
+  void visit_positions(std::span<const KeyWord> keys, const auto& is_needed, const auto& visit) {
     goal_keys_.clear();
     for (const std::size_t size = fields_.size(); !keys.empty(); keys = keys.subspan(size)) {
+      if (!is_needed(keys.first(size))) continue;
       decode_key(keys.first(size));
       if (is_goal()) goal_keys_.append_words(keys.first(size));
       visit();
@@ -122,6 +130,17 @@ class GroupGenerator final : public MoveGenerator {
     covered_zones_ = covered_zones;
   }
 
+  // Tests only the placements that need no decoding of `key`.
+  [[nodiscard]] bool can_be_goal(std::span<const KeyWord> key) const {
+    const auto can_be_placed = [&](const GroupTables::GoalTest::Placement& placement) {
+      const std::vector<CellIndex>& cells = tables_.classes[placement.class_index].cell_by_rank;
+      return !placement.field || placement.anchors[cells[placement.field->read_value(key)]];
+    };
+    return std::ranges::any_of(tables_.goals, [&](const GroupTables::GoalTest& goal) {
+      return std::ranges::all_of(goal.placements, can_be_placed);
+    });
+  }
+
   [[nodiscard]] bool is_goal() const {
     const auto is_placed = [&](const GroupTables::GoalTest::Placement& placement) {
       return std::ranges::any_of(placement.pieces, [&](std::size_t index) {
@@ -152,7 +171,7 @@ class GroupGenerator final : public MoveGenerator {
       const Zones obstacles = covered_zones_ & ~piece.get_zones();
       const std::array members{&piece};
       if (const unsigned directions = find_open_directions(piece, obstacles))
-        add_moves(members, obstacles, directions);
+        add_cached_moves(members, obstacles, directions);
       const std::vector<std::uint64_t>& pockets = tables_.classes[piece.class_index].pocket_zones;
       if (!pockets.empty())
         add_carried_groups(piece, Zones::load_element(pockets.data(), piece.anchor), obstacles);
@@ -177,7 +196,7 @@ class GroupGenerator final : public MoveGenerator {
         members_[count] = candidates[std::countr_zero(bits)];
         other_zones = other_zones & ~members_[count++]->get_zones();
       }
-      add_moves(Members(members_.data(), count), other_zones, directions);
+      add_cached_moves(Members(members_.data(), count), other_zones, directions);
     }
   }
 
@@ -227,7 +246,7 @@ class GroupGenerator final : public MoveGenerator {
     const Members members(members_.data(), count);
     if (!is_chain && !is_canonical_push(members, distance)) return true;
     if (tables_.next_directions[direction] == 0) {
-      append_successor(members, distance);
+      if (ends_on_stops(members, distance)) append_successor(members, distance);
     } else {
       add_moves(members, obstacles, 1U << direction);
     }
@@ -265,6 +284,54 @@ class GroupGenerator final : public MoveGenerator {
 
   // Appends the moves of `members` whose first step is in `first_directions`.
   void add_moves(const auto& members, const Zones& obstacles, unsigned first_directions) {
+    search_paths(
+        members, first_directions, [&](const Zones& zones) { return !zones.intersects(obstacles); },
+        [&](int distance) { append_successor(members, distance); });
+  }
+
+  // The same with move_cache_, if there is one. Precondition: no other first step is open.
+  void add_cached_moves(const auto& members, const Zones& obstacles, unsigned first_directions) {
+    if (!move_cache_ || members.size() > kMaxCachedMemberCount)
+      return add_moves(members, obstacles, first_directions);
+    std::uint64_t group_id = 0;
+    for (const Piece* member : members) {
+      group_id = (group_id << kMemberIdWidth) |
+                 (((member->class_index + 1) * kMaxCellCount) + member->anchor);
+    }
+    const auto* const entry = move_cache_->find_entry(group_id, obstacles);
+    if (entry == nullptr) return add_and_cache_moves(members, obstacles, group_id);
+    for (const int distance : std::span(entry->distances).first(entry->move_count))
+      append_successor(members, distance);
+  }
+
+  [[gnu::noinline]] void add_and_cache_moves(const auto& members, const Zones& obstacles,
+                                             std::uint64_t group_id) {
+    typename MoveCache<kWordCount>::Entry entry;
+    entry.group_id = group_id;
+    // One obstacle suffices to block a step, and the others may differ in a later position.
+    const auto test_zones = [&](const Zones& zones) {
+      const bool is_free = !zones.intersects(obstacles);
+      if (is_free) {
+        entry.tested_zones |= zones;
+      } else if (!zones.intersects(entry.blocked_zones)) {
+        entry.blocked_zones.add_zone((zones & obstacles).find_first_zone());
+      }
+      return is_free;
+    };
+    search_paths(members, kAllDirections, test_zones, [&](int distance) {
+      append_successor(members, distance);
+      if (entry.move_count < entry.distances.size())
+        entry.distances[entry.move_count] = static_cast<std::int16_t>(distance);
+      ++entry.move_count;
+    });
+    entry.tested_zones |= entry.blocked_zones;
+    if (entry.move_count <= entry.distances.size()) move_cache_->insert_entry(entry);
+  }
+
+  // Calls `visit` with the distance of each translation of `members` to stops whose first step is in
+  // `first_directions`, and whose path has only zone sets that satisfy `is_free`.
+  void search_paths(const auto& members, unsigned first_directions, const auto& is_free,
+                    const auto& visit) {
     const std::uint64_t stamp = ++last_stamp_;
     std::uint64_t* const stamps = &visit_stamps_[kMaxCellCount];
     stamps[0] = stamp;
@@ -279,22 +346,23 @@ class GroupGenerator final : public MoveGenerator {
         for (const Piece* member : members) zones |= member->get_zones(distance);
         const bool is_new = std::exchange(stamps[distance], stamp) != stamp;
         *end = {distance, tables_.next_directions[direction]};
-        end += static_cast<int>(is_new) & static_cast<int>(!zones.intersects(obstacles));
+        end += static_cast<int>(is_new) & static_cast<int>(is_free(zones));
       }
       if (end == path_ends_.data()) return;
-      append_successor(members, end[-1].distance);
+      if (ends_on_stops(members, end[-1].distance)) visit(end[-1].distance);
     }
   }
 
-  // Appends the key after the move, if it ends on stops.
-  void append_successor(const auto& members, int distance) {
+  static bool ends_on_stops(const auto& members, int distance) {
     bool is_stop = true;
+    for (const Piece* member : members) is_stop &= member->get_anchor(distance).is_stop;
+    return is_stop;
+  }
+
+  void append_successor(const auto& members, int distance) {
     KeyWord changed_bits = 0;
-    for (const Piece* member : members) {
-      is_stop &= member->get_anchor(distance).is_stop;
+    for (const Piece* member : members)
       changed_bits ^= member->get_anchor().key_bits ^ member->get_anchor(distance).key_bits;
-    }
-    if (!is_stop) return;
     if (successors_.get_size() >= successor_word_limit_) [[unlikely]] {
       successor_sink_(successors_.get_words());
       successors_.clear();
@@ -357,6 +425,7 @@ class GroupGenerator final : public MoveGenerator {
   std::vector<std::uint64_t> visit_stamps_;
   std::uint64_t last_stamp_ = 0;
   std::vector<PathEnd> path_ends_;
+  std::optional<MoveCache<kWordCount>> move_cache_;  // If paths are long for their few stops.
 
   KeyBuffer successors_;
   KeyBuffer goal_keys_;

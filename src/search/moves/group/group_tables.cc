@@ -27,15 +27,14 @@ void assign_anchors(const RuleTable& rules, const BoardLayout& layout,
                     const BoardClass& board_class, GroupTables::Class& table) {
   const std::size_t class_index = get_puzzle_class(rules, board_class);
   table.anchors.resize(rules.get_cell_count());
-  for (const int bit : board_class.anchor_bits) {
-    const CellIndex cell = layout.cell_by_bit[bit];
+  for (const CellIndex cell : list_reachable_anchors(layout, board_class)) {
     GroupTables::Anchor& anchor = table.anchors[cell];
     anchor.rank = static_cast<std::uint16_t>(table.cell_by_rank.size());
     anchor.is_stop = rules.is_stop(class_index, cell);
     for (const Direction direction : kStepDirections) {
       if (rules.take_step(class_index, cell, direction)) anchor.steps |= 1U << direction;
     }
-    table.cell_by_rank.push_back(cell);
+    if (anchor.is_stop) table.cell_by_rank.push_back(cell);
   }
 }
 
@@ -45,13 +44,18 @@ GroupTables::GoalTest create_goal_test(const RuleTable& rules, const BoardLayout
   test.empty_zones.resize(tables.zones.get_word_count());
   for (const CellIndex cell : goal.empty_cells) tables.zones.add_cell(cell, test.empty_zones);
   for (const GoalPlacement& placement : goal.placements) {
-    auto& [pieces, anchors] = test.placements.emplace_back();
+    auto& [pieces, anchors, field, class_index] = test.placements.emplace_back();
     for (const CellIndex anchor : placement.anchors) anchors.set(anchor);
     for (std::size_t index = 0; index < layout.classes.size(); ++index) {
       if (get_puzzle_class(rules, layout.classes[index]) != placement.class_index) continue;
       const auto [first_index, count] = tables.classes[index].pieces;
       for (std::size_t offset = 0; offset < count; ++offset) pieces.push_back(first_index + offset);
+      class_index = index;
     }
+    if (pieces.size() != 1) continue;
+    const KeyField& rank_field = layout.classes[class_index].rank_fields.front();
+    if (layout.key_word_count == 1 || rank_field.word_index + 1 < layout.key_word_count)
+      field = rank_field;
   }
   return test;
 }
@@ -79,7 +83,7 @@ GroupTables::GroupTables(const Puzzle& puzzle, const RuleTable& rules, const Boa
     assign_key_bits(board_class, table);
     const auto first_alike = std::ranges::find_if(layout.classes, [&](const BoardClass& other) {
       return other.shape.offsets == board_class.shape.offsets &&
-             other.anchors == board_class.anchors;
+             other.reachable_anchors == board_class.reachable_anchors;
     });
     table.covered_zones = classes[first_alike - layout.classes.begin()].covered_zones;
     if (table.covered_zones == nullptr) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "puzzle/rule_table.h"
@@ -41,6 +42,9 @@ struct GroupTables {
     struct Placement {
       std::vector<std::size_t> pieces;
       BoardMask anchors;
+      // If its only piece has a rank field outside the hashed word: that, and the piece's class.
+      std::optional<KeyField> field;
+      std::size_t class_index = 0;
     };
     std::vector<Placement> placements;
     std::vector<std::uint64_t> empty_zones;

@@ -109,9 +109,9 @@ class TileGenerator final : public MoveGenerator {
       tables.zones.add_cell(cells[rank], zones);
       if ((test.empty_zones[0] & ~zones[0]) == 0) goal.empty_ranks |= 1U << rank;
     }
-    for (const auto& [pieces, anchors] : test.placements) {
+    for (const auto& [pieces, anchors, field, class_index] : test.placements) {
       auto& [shift, ranks] = goal.ranks_by_shift.emplace_back();
-      shift = layout.classes[pieces.front()].rank_fields.front().shift;
+      shift = layout.classes[class_index].rank_fields.front().shift;
       for (std::size_t rank = 0; rank < cells.size(); ++rank) {
         if (anchors[cells[rank]]) ranks |= 1U << rank;
       }

@@ -14,7 +14,6 @@ ZoneMap::ZoneMap(const RuleTable& rules, const BoardLayout& layout)
     const std::size_t class_index = get_puzzle_class(rules, board_class);
     for (const int bit : board_class.anchor_bits) {
       const CellIndex anchor = layout.cell_by_bit[bit];
-      if (!rules.is_stop(class_index, anchor)) continue;
       split_zones(anchor, rules.get_cell_offsets(class_index), new_zones);
       split_zones(anchor, rules.get_pocket_offsets(class_index), new_zones);
     }
@@ -53,8 +52,7 @@ std::vector<std::uint64_t> ZoneMap::map_offsets(const BoardLayout& layout,
                                                 const BoardClass& board_class,
                                                 std::span<const int> offsets) const {
   std::vector<std::uint64_t> words(zone_by_cell_.size() * word_count_);
-  for (const int bit : board_class.anchor_bits) {
-    const CellIndex anchor = layout.cell_by_bit[bit];
+  for (const CellIndex anchor : list_reachable_anchors(layout, board_class)) {
     for (const int offset : offsets)
       add_cell(anchor + offset, std::span(words).subspan(anchor * word_count_));
   }
@@ -74,6 +72,15 @@ std::vector<std::uint64_t> ZoneMap::map_entering_zones(const RuleTable& rules) c
     }
   }
   return words;
+}
+
+std::vector<CellIndex> list_reachable_anchors(const BoardLayout& layout,
+                                              const BoardClass& board_class) {
+  std::vector<CellIndex> anchors;
+  for (std::size_t bit = 0; bit < layout.cell_by_bit.size(); ++bit) {
+    if (board_class.reachable_anchors.has_bit(bit)) anchors.push_back(layout.cell_by_bit[bit]);
+  }
+  return anchors;
 }
 
 }  // namespace neroli

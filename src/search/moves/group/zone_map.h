@@ -47,6 +47,10 @@ class ZoneMap {
   std::size_t word_count_ = 0;
 };
 
+// Returns the anchors on which a piece of `board_class` can stop, and those that it can only pass.
+std::vector<CellIndex> list_reachable_anchors(const BoardLayout& layout,
+                                              const BoardClass& board_class);
+
 // Returns the index in Puzzle::classes of the pieces of `board_class`.
 inline std::size_t get_puzzle_class(const RuleTable& rules, const BoardClass& board_class) {
   return rules.get_piece_classes()[board_class.piece_indices.front()];

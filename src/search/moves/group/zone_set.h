@@ -20,6 +20,11 @@ struct ZoneSet {
     return set;
   }
 
+  bool operator==(const ZoneSet& other) const {
+    std::uint64_t bits = 0;
+    for (std::size_t word = 0; word < kWordCount; ++word) bits |= words[word] ^ other.words[word];
+    return bits == 0;
+  }
   ZoneSet& operator|=(const ZoneSet& other) {
     for (std::size_t word = 0; word < kWordCount; ++word) words[word] |= other.words[word];
     return *this;
@@ -33,6 +38,8 @@ struct ZoneSet {
     for (std::size_t word = 0; word < kWordCount; ++word) set.words[word] = ~words[word];
     return set;
   }
+
+  void add_zone(std::size_t zone) { words[zone / 64] |= std::uint64_t{1} << (zone % 64); }
 
   [[nodiscard]] bool is_empty() const {
     std::uint64_t bits = 0;
