@@ -38,6 +38,17 @@ class RecoveryPolicyTest : public ::testing::Test {
   std::vector<NodeCondition>& nodes = situation.nodes;
 };
 
+TEST_F(RecoveryPolicyTest, RecurringMismatchFailsTheJobWithItsCause) {
+  situation.mismatch_detail = "the trace layers admit no path";
+  situation.mismatch_count = 7;
+  EXPECT_EQ(get_action(), kRun);
+  situation.mismatch_count = 8;
+  EXPECT_EQ(get_action(), kFail);
+  EXPECT_THAT(get_message(), HasSubstr(situation.mismatch_detail));
+  fail_disk(0);
+  EXPECT_EQ(get_action(), kHandOver) << "the driver's disk can be the cause";
+}
+
 TEST_F(RecoveryPolicyTest, HealthyDriverRuns) {
   nodes[1].capacity_bytes = 200;
   EXPECT_EQ(get_action(), kRun);

@@ -35,6 +35,18 @@ TEST_F(FailurePolicyTest, RejectsTheStepOfADigestMismatchUntilTheSearchAdvances)
   EXPECT_GT(policy.get_first_rejected_step(), kStep);
 }
 
+TEST_F(FailurePolicyTest, CountsMismatchesUntilTheSearchPassesItsGreatestProgress) {
+  policy.record_progress(5);
+  handle_failure(wire::FAILURE_CAUSE_MISMATCH, 0, 0);
+  handle_failure(wire::FAILURE_CAUSE_LINK, 1, 2);
+  policy.record_progress(5);
+  handle_failure(wire::FAILURE_CAUSE_MISMATCH, 4, 4);
+  EXPECT_EQ(policy.get_mismatch_count(), 2);
+  EXPECT_EQ(policy.get_mismatch_detail(), "detail");
+  policy.record_progress(6);
+  EXPECT_EQ(policy.get_mismatch_count(), 0);
+}
+
 TEST_F(FailurePolicyTest, RequestsDriverChangeWhenLinksToThreePeersFail) {
   EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 0, 1).requests_driver_change);
   EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 2, 0).requests_driver_change);

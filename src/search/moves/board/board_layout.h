@@ -70,7 +70,8 @@ struct BoardClass {
   Bitboard reachable_anchors;  // The union of its piece_anchors.
   Bitboard non_stop_anchors;   // Those of them that a move can only pass.
   bool has_non_stop_anchors = false;
-  // A superset of reachable_anchors. The rank of an anchor is its index in `anchor_bits`.
+  // A superset of reachable_anchors, but only its stops if the layout has groups. The rank of an
+  // anchor is its index in `anchor_bits`.
   Bitboard anchors;
   std::vector<int> anchor_bits;
 
