@@ -1,6 +1,8 @@
 // A key has one field per tile, with the rank of its cell. The generator does not decode it: it
 // finds the empty cell, and the tile on a cell, with arithmetic on all fields at once.
 
+#define HWY_WANT_AVX3_DL
+
 #include "search/moves/group/tile_generator.h"
 
 #include <algorithm>
@@ -9,11 +11,16 @@
 #include "search/keys/duplicate_filter.h"
 #include "search/keys/key_buffer.h"
 
-namespace neroli {
-namespace {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/moves/group/tile_generator.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-// More tiles have fields of five bits, which exceed one word.
-constexpr std::size_t kMaxTileCellCount = 16;
+#include "search/moves/simd_rows-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+namespace {
 
 class TileGenerator final : public MoveGenerator {
  public:
@@ -25,8 +32,8 @@ class TileGenerator final : public MoveGenerator {
     const GroupTables::Class& tile = tables.classes.front();
     for (std::size_t rank = 0; rank < tile.cell_by_rank.size(); ++rank) {
       all_ranks_ ^= rank;
-      lines_[0][rank] = create_line(tables, rank, {kLeft, kRight});
-      lines_[1][rank] = create_line(tables, rank, {kDown, kUp});
+      add_steps(tables, rank, {kLeft, kRight}, lines_[0]);
+      add_steps(tables, rank, {kDown, kUp}, lines_[1]);
     }
     for (const GroupTables::GoalTest& goal : tables.goals) add_goal(layout, tables, goal);
     // An empty result must be followed by padding too.
@@ -39,11 +46,7 @@ class TileGenerator final : public MoveGenerator {
   void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
 
   std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      KeyWord ranks = keys[index];
-      for (int shift = 8 * field_width_; shift >= field_width_; shift /= 2) ranks ^= ranks >> shift;
-      empty_ranks_[index] = (ranks & field_mask_) ^ all_ranks_;
-    }
+    load_keys(keys);
     goal_keys_.clear();
     for (std::size_t index = 0; !goals_.empty() && index < keys.size(); ++index) {
       if (is_goal(keys[index], empty_ranks_[index]))
@@ -55,11 +58,12 @@ class TileGenerator final : public MoveGenerator {
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     find_goal_keys(keys);
     successors_.clear();
-    for (const Lines& lines : lines_) {
-      KeyWord* const first = successors_.reserve_words(keys.size() * kMaxTileCellCount);
-      std::size_t count = write_successors(keys, lines, first);
-      if (previous_depth_ != nullptr) count = remove_known_lines({first, count}, keys.size());
-      successors_.commit_words(count);
+    for (const Line& line : lines_) {
+      write_columns(line);
+      std::fill_n(is_kept_.begin(), row_count_, 0);
+      std::fill_n(is_kept_.begin(), keys.size(), 1);
+      if (previous_depth_ != nullptr) drop_known_lines();
+      append_successors();
     }
     return {successors_.get_words(), goal_keys_.get_words()};
   }
@@ -67,15 +71,15 @@ class TileGenerator final : public MoveGenerator {
  private:
   static constexpr std::size_t kMaxBatchSize = 512;
 
-  // The step of one tile toward the empty cell.
+  // The step of one tile toward the empty cell. Each word has four bits per rank of that cell: a
+  // board with over 16 cells has wide keys.
   struct Step {
-    KeyWord source_ranks = 0;  // Its rank, in every field.
-    KeyWord rank_change = 0;
-    KeyWord chain_mask = 0;  // All bits if the tile of the previous step moves too, or else 0.
+    KeyWord source_ranks = 0;
+    KeyWord is_legal = 0;
+    KeyWord is_chained = 0;  // The tile of the previous step moves too.
   };
-  // The moves along one axis, for one empty cell.
-  using Line = std::vector<Step>;
-  using Lines = std::array<Line, kMaxTileCellCount>;  // By the rank of the empty cell.
+  using Line = std::vector<Step>;  // The moves along one axis.
+  using Column = std::array<KeyWord, kMaxBatchSize>;
 
   // Bit r of a set stands for rank r.
   struct TileGoal {
@@ -83,21 +87,22 @@ class TileGenerator final : public MoveGenerator {
     std::vector<std::pair<int, std::uint32_t>> ranks_by_shift;
   };
 
-  [[nodiscard]] Line create_line(const GroupTables& tables, std::size_t empty_rank,
-                                 std::array<Direction, 2> directions) const {
+  static void add_steps(const GroupTables& tables, std::size_t empty_rank,
+                        std::array<Direction, 2> directions, Line& line) {
     const GroupTables::Class& tile = tables.classes.front();
-    Line line;
+    const std::size_t shift = 4 * empty_rank;
+    std::size_t index = 0;
     for (const Direction direction : directions) {
-      const GroupTables::Anchor* target = &tile.anchors[tile.cell_by_rank[empty_rank]];
-      for (KeyWord chain_mask = 0; ((target->steps >> direction) & 1) != 0;
-           chain_mask = ~KeyWord{0}) {
-        const GroupTables::Anchor* source = target + tables.step_distances[direction];
-        line.push_back({source->rank * low_bits_, static_cast<KeyWord>(source->rank ^ target->rank),
-                        chain_mask});
-        target = source;
+      const GroupTables::Anchor* anchor = &tile.anchors[tile.cell_by_rank[empty_rank]];
+      for (KeyWord is_chained = 0; ((anchor->steps >> direction) & 1) != 0; is_chained = 1) {
+        anchor += tables.step_distances[direction];
+        if (index == line.size()) line.emplace_back();
+        Step& step = line[index++];
+        step.source_ranks |= KeyWord{anchor->rank} << shift;
+        step.is_legal |= KeyWord{1} << shift;
+        step.is_chained |= is_chained << shift;
       }
     }
-    return line;
   }
 
   void add_goal(const BoardLayout& layout, const GroupTables& tables,
@@ -128,56 +133,103 @@ class TileGenerator final : public MoveGenerator {
     });
   }
 
-  // Returns the number of successors. Sets their parent_indices_.
-  std::size_t write_successors(std::span<const KeyWord> keys, const Lines& lines, KeyWord* output) {
-    const KeyWord low_bits = low_bits_;
-    const int high_shift = field_width_ - 1;
-    std::size_t count = 0;
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      const KeyWord key = keys[index];
-      KeyWord change = 0;
-      for (const Step& step : lines[empty_ranks_[index]]) {
+  // Fills keys_ and empty_ranks_. Further rows repeat the first key.
+  void load_keys(std::span<const KeyWord> keys) {
+    row_count_ = std::bit_ceil(std::max(keys.size(), kWordLaneCount));
+    std::fill_n(std::ranges::copy(keys, keys_.begin()).out, row_count_ - keys.size(), keys.front());
+    for (std::size_t row = 0; row < row_count_; row += kWordLaneCount) {
+      WordVector ranks = load_words(&keys_[row]);
+      for (int count = 8; count > 0; count /= 2) ranks ^= shift_right(ranks, count * field_width_);
+      store_words((ranks & broadcast_word(field_mask_)) ^ broadcast_word(all_ranks_),
+                  &empty_ranks_[row]);
+    }
+  }
+
+  // Returns each lane's rank in every field, and in some higher bits.
+  [[nodiscard]] HWY_INLINE WordVector repeat_ranks(WordVector ranks) const {
+    for (int count = 1; count <= 8; count *= 2) ranks |= shift_left(ranks, count * field_width_);
+    return ranks;
+  }
+
+  // Writes one column per step. It has the successor of each key, or the key if the step is illegal.
+  void write_columns(const Line& line) {
+    columns_.clear();
+    KeyWord* const columns = columns_.reserve_words(line.size() * row_count_);
+    columns_.commit_words(line.size() * row_count_);
+    const WordVector low_bits = broadcast_word(low_bits_);
+    const WordVector zero = hn::Zero(kWordTag);
+    for (std::size_t row = 0; row < row_count_; row += kWordLaneCount) {
+      const WordVector key = load_words(&keys_[row]);
+      const WordVector empty_rank = load_words(&empty_ranks_[row]);
+      const auto look_up = [&](KeyWord table) NEROLI_INLINE_LAMBDA {
+        return hn::Shr(broadcast_word(table), hn::ShiftLeft<2>(empty_rank)) & broadcast_word(0xF);
+      };
+      const WordVector empty_ranks = repeat_ranks(empty_rank);
+      WordVector source_ranks = zero;
+      WordVector successor = key;
+      std::size_t offset = row;
+      for (const Step& step : line) {
+        const RowMask is_chained = is_nonzero(look_up(step.is_chained));
+        const WordVector target_ranks = hn::IfThenElse(is_chained, source_ranks, empty_ranks);
+        source_ranks = repeat_ranks(look_up(step.source_ranks));
         // The tile's field is the lowest that borrows, because only it is 0.
-        const KeyWord difference = key ^ step.source_ranks;
-        const KeyWord borrows = (((difference - low_bits) & ~difference) >> high_shift) & low_bits;
-        change = (change & step.chain_mask) ^ ((borrows & -borrows) * step.rank_change);
-        parent_indices_[count] = static_cast<std::uint16_t>(index);
-        output[count++] = key ^ change;
+        const WordVector difference = key ^ source_ranks;
+        const WordVector borrows =
+            shift_right(hn::AndNot(difference, difference - low_bits), field_width_ - 1) & low_bits;
+        const WordVector low_bit = borrows & (zero - borrows);
+        const WordVector field = shift_left(low_bit, field_width_) - low_bit;
+        successor =
+            hn::IfThenElse(is_chained, successor, key) ^ (field & (source_ranks ^ target_ranks));
+        store_words(hn::IfThenElse(is_nonzero(look_up(step.is_legal)), successor, key),
+                    columns + offset);
+        offset += row_count_;
       }
     }
-    return count;
   }
 
   // The positions that differ only in the empty cell's offset on one line are mutual neighbors. So
-  // if one has the previous depth, none has the next one. Returns the number of other successors.
-  std::size_t remove_known_lines(std::span<KeyWord> successors, std::size_t key_count) {
+  // if one has the previous depth, none has the next one.
+  void drop_known_lines() {
     tested_keys_.clear();
-    tested_keys_.append_words(successors);
-    KeyWord* const known_indices = known_indices_.reserve_words(successors.size());
+    tested_keys_.append_words(columns_.get_words());
+    KeyWord* const known_indices = known_indices_.reserve_words(columns_.get_size());
     const std::size_t known_count =
         previous_depth_->remove_known_keys(tested_keys_.get_words(), known_indices);
-    std::fill_n(is_kept_.begin(), key_count, 1);
-    for (const KeyWord index : std::span(known_indices, known_count))
-      is_kept_[parent_indices_[index]] = 0;
+    const std::size_t row_mask = row_count_ - 1;
+    for (const KeyWord index : std::span(known_indices, known_count)) is_kept_[index & row_mask] = 0;
+  }
+
+  void append_successors() {
+    const std::span<const KeyWord> columns = columns_.get_words();
+    KeyWord* const output = successors_.reserve_words(columns.size());
+    const std::size_t row_count = row_count_;
     std::size_t count = 0;
-    for (std::size_t index = 0; index < successors.size(); ++index) {
-      successors[count] = successors[index];
-      count += is_kept_[parent_indices_[index]];
+    for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
+      const RowMask is_kept = is_nonzero(load_words(&is_kept_[row]));
+      const WordVector key = load_words(&keys_[row]);
+      for (std::size_t offset = row; offset < columns.size(); offset += row_count) {
+        const WordVector successor = load_words(&columns[offset]);
+        const LaneSelection selection(hn::And(is_kept, hn::Ne(successor, key)));
+        selection.store_lanes(successor, output + count);
+        count += selection.get_count();
+      }
     }
-    return count;
+    successors_.commit_words(count);
   }
 
   KeyWord field_mask_;
   int field_width_;
   KeyWord low_bits_ = 0;   // Of all fields.
   KeyWord all_ranks_ = 0;  // Their XOR.
-  std::array<Lines, 2> lines_;
+  std::array<Line, 2> lines_;
   std::vector<TileGoal> goals_;
   const DuplicateFilter* previous_depth_ = nullptr;
 
-  std::array<std::uint16_t, kMaxBatchSize> empty_ranks_{};
-  std::array<std::uint16_t, kMaxBatchSize> is_kept_{};
-  std::array<std::uint16_t, kMaxBatchSize * kMaxTileCellCount> parent_indices_{};
+  std::size_t row_count_ = 0;  // A power of two.
+  Column keys_{};
+  Column empty_ranks_{};
+  Column is_kept_{};
+  KeyBuffer columns_;
   KeyBuffer tested_keys_;
   KeyBuffer known_indices_;
   KeyBuffer successors_;
@@ -185,6 +237,19 @@ class TileGenerator final : public MoveGenerator {
 };
 
 }  // namespace
+
+std::unique_ptr<MoveGenerator> create_vector_tile_generator(const BoardLayout& layout,
+                                                            const GroupTables& tables) {
+  return std::make_unique<TileGenerator>(layout, tables);
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(create_vector_tile_generator);
 
 std::unique_ptr<MoveGenerator> create_tile_generator(const BoardLayout& layout,
                                                      const GroupTables& tables) {
@@ -198,7 +263,8 @@ std::unique_ptr<MoveGenerator> create_tile_generator(const BoardLayout& layout,
   if (!tables.is_push || layout.key_word_count > 1 || layout.count_empty_cells() != 1 ||
       !std::ranges::all_of(layout.classes, is_numbered_tile))
     return nullptr;
-  return std::make_unique<TileGenerator>(layout, tables);
+  return HWY_DYNAMIC_DISPATCH(create_vector_tile_generator)(layout, tables);
 }
 
 }  // namespace neroli
+#endif
