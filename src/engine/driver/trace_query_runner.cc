@@ -162,9 +162,8 @@ void TraceQueryRunner::advance_trace() {
   node_.get_environment().compute_executor->submit_short_work(
       [work = work_, task_time = node_.get_counters(context_->job_id)->thread_wait_time,
        &clock = *node_.get_environment().clock] {
-        task_time->run_task(clock, [&] {
-          work->failure = capture_failure([&] { work->run_within_limits(); });
-        });
+        task_time->run_task(
+            clock, [&] { work->failure = capture_failure([&] { work->run_within_limits(); }); });
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();

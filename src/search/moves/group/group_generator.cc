@@ -28,7 +28,8 @@ class GroupGenerator final : public MoveGenerator {
     for (std::size_t index = 0; index < tables.classes.size(); ++index) {
       const GroupTables::Class& table = tables.classes[index];
       pieces_.insert(pieces_.end(), table.pieces.count,
-                     {table.anchors.data(), table.covered_zones->data(), index});
+                     {table.anchors.data(), table.covered_zones->data(),
+                      table.pocket_zones.empty() ? nullptr : table.pocket_zones.data(), index});
       has_plain_keys_ &= !table.has_sorted_list;
     }
     for (std::size_t zone = 0; zone < occupants_.size(); ++zone) all_zones_.add_zone(zone);
@@ -48,7 +49,8 @@ class GroupGenerator final : public MoveGenerator {
   [[nodiscard]] std::size_t get_max_pass_move_count() const override { return 1; }
 
   std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
-    visit_positions(keys, [&](std::span<const KeyWord> key) { return can_be_goal(key); }, [] {});
+    visit_positions(
+        keys, [&](std::span<const KeyWord> key) { return can_be_goal(key); }, [] {});
     return goal_keys_.get_words();
   }
 
@@ -68,13 +70,16 @@ class GroupGenerator final : public MoveGenerator {
 
   static constexpr std::size_t kMaxBatchSize = 512;
   static constexpr std::size_t kMaxCellCount = 64 * Bitboard::kMaxWordCount;
-  // A group's ID has the class and the anchor of each member.
+  // A group's ID has the class and the anchor of each member. The open directions precede them, and
+  // spread the entries of one placement over several buckets.
   static constexpr int kMemberIdWidth = std::bit_width((kMaxPieceCount + 1) * kMaxCellCount);
-  static constexpr std::size_t kMaxCachedMemberCount = 64 / kMemberIdWidth;
+  static constexpr std::size_t kMaxCachedMemberCount =
+      (64 - kStepDirections.size()) / kMemberIdWidth;
 
   struct Piece {
     const GroupTables::Anchor* anchors = nullptr;
     const std::uint64_t* covered_zones = nullptr;
+    const std::uint64_t* pocket_zones = nullptr;  // Null if it carries nothing.
     std::size_t class_index = 0;
     std::ptrdiff_t anchor = 0;  // In the current position.
 
@@ -169,19 +174,18 @@ class GroupGenerator final : public MoveGenerator {
   void add_carries() {
     for (Piece& piece : pieces_) {
       const Zones obstacles = covered_zones_ & ~piece.get_zones();
-      const std::array members{&piece};
-      if (const unsigned directions = find_open_directions(piece, obstacles))
-        add_cached_moves(members, obstacles, directions);
-      const std::vector<std::uint64_t>& pockets = tables_.classes[piece.class_index].pocket_zones;
-      if (!pockets.empty())
-        add_carried_groups(piece, Zones::load_element(pockets.data(), piece.anchor), obstacles);
+      const Zones pocket = piece.pocket_zones == nullptr
+                               ? Zones{}
+                               : Zones::load_element(piece.pocket_zones, piece.anchor);
+      const unsigned directions = find_open_directions(piece, obstacles & ~pocket);
+      if (directions == 0) continue;
+      add_cached_moves(std::array{&piece}, obstacles, directions);
+      if (obstacles.intersects(pocket)) add_carried_groups(piece, pocket, obstacles, directions);
     }
   }
 
-  void add_carried_groups(Piece& carrier, const Zones& pocket, const Zones& obstacles) {
-    if (!obstacles.intersects(pocket)) return;
-    const unsigned directions = find_open_directions(carrier, obstacles & ~pocket);
-    if (directions == 0) return;
+  void add_carried_groups(Piece& carrier, const Zones& pocket, const Zones& obstacles,
+                          unsigned directions) {
     std::array<Piece*, kMaxCarriedPieceCount + 1> candidates{};
     std::size_t candidate_count = 0;
     for (Piece& piece : pieces_) {
@@ -293,7 +297,7 @@ class GroupGenerator final : public MoveGenerator {
   void add_cached_moves(const auto& members, const Zones& obstacles, unsigned first_directions) {
     if (!move_cache_ || members.size() > kMaxCachedMemberCount)
       return add_moves(members, obstacles, first_directions);
-    std::uint64_t group_id = 0;
+    std::uint64_t group_id = first_directions;
     for (const Piece* member : members) {
       group_id = (group_id << kMemberIdWidth) |
                  (((member->class_index + 1) * kMaxCellCount) + member->anchor);
@@ -328,8 +332,8 @@ class GroupGenerator final : public MoveGenerator {
     if (entry.move_count <= entry.distances.size()) move_cache_->insert_entry(entry);
   }
 
-  // Calls `visit` with the distance of each translation of `members` to stops whose first step is in
-  // `first_directions`, and whose path has only zone sets that satisfy `is_free`.
+  // Calls `visit` with the distance of each translation of `members` to stops whose first step is
+  // in `first_directions`, and whose path has only zone sets that satisfy `is_free`.
   void search_paths(const auto& members, unsigned first_directions, const auto& is_free,
                     const auto& visit) {
     const std::uint64_t stamp = ++last_stamp_;

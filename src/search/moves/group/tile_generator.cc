@@ -151,7 +151,8 @@ class TileGenerator final : public MoveGenerator {
     return ranks;
   }
 
-  // Writes one column per step. It has the successor of each key, or the key if the step is illegal.
+  // Writes one column per step. It has the successor of each key, or the key if the step is
+  // illegal.
   void write_columns(const Line& line) {
     columns_.clear();
     KeyWord* const columns = columns_.reserve_words(line.size() * row_count_);
@@ -196,7 +197,8 @@ class TileGenerator final : public MoveGenerator {
     const std::size_t known_count =
         previous_depth_->remove_known_keys(tested_keys_.get_words(), known_indices);
     const std::size_t row_mask = row_count_ - 1;
-    for (const KeyWord index : std::span(known_indices, known_count)) is_kept_[index & row_mask] = 0;
+    for (const KeyWord index : std::span(known_indices, known_count))
+      is_kept_[index & row_mask] = 0;
   }
 
   void append_successors() {
