@@ -30,11 +30,39 @@ CPU seconds on one core of a loaded machine, one run each:
 | 3×4 tiles as positions: `step` | 240M | 6.0 to 6.6 |
 | The same under `push`: group generator, then tile generator | 240M | 42, 16 |
 
+## Second pass
+
+Seconds of one thread, on the same loaded machine:
+
+| change | design | before | after |
+| --- | --- | ---: | ---: |
+| Keys of groups rank only stops: one word instead of two. A cache keeps each path search with the zones that decide it. | The Heart puzzle | 2.1 | 0.9 to 1.1 |
+| One test of a carrier's first steps serves all its subsets, and its result enters the cache's hash. | The same | 1.0 to 1.1 | 0.9 to 1.0 |
+| The tile generator has one key per vector lane. | 3×4 tiles under `push`; `step` takes 5.9 | 16.7 | 12.2 |
+
+The first two changes were measured only together. Before them, writing the wide keys had 15% of the time, and the paths 70%.
+
+Two designs were rejected on paper. A graph of stops with the minimal zone sets of its edges has exponentially many edges where a
+corridor passes between stops. A cache by the whole set of covered zones would rarely hit, because few positions share that set.
+
+**Small designs with stops** cost up to 3.4 times as much per position as their large originals, but size is the cause. `auto` spends
+about 0.55 s on positions before it converts, with or without stops:
+
+| numbered tiles, two empty cells | positions | `auto` | positions forced | matrices forced |
+| --- | ---: | ---: | ---: | ---: |
+| 12 cells | 240M | 1.26 s | | 0.69 s |
+| 12 cells with stops | 50M | 0.91 s | 2.58 s | 0.35 s |
+| 11 cells | 20M | 1.06 s | 0.91 s | 0.13 s |
+| 12 cells with fewer stops | 5.8M | 0.27 s | 0.22 s | 0.10 s |
+
 ## What is left
 
-Pushed tiles take 2.7 times as long as `step`, not twice. The generator has 30% of that. The rest is the engine, with five moves per
-position instead of 2.8, and no parity. The Heart puzzle stays at 0.65 million positions per second: the generator has three quarters
-of the time, and follows each path through the anchors between two stops.
+Pushed tiles take 2.07 times as long as `step`, and the generator has 12% of that. It omits a line only if the filter of the previous
+depth has one of its positions, which leaves 3.4 of five successors. Omitting all would need the last move's axis in the key.
+
+The Heart puzzle reaches 1.4 million positions per second, and Runaway 2.3 million, against a target of 5. Probes, the trace and fixed
+costs are under 5%. The scalar generator has over 80%: it tests 13 pieces per position, with unpredictable branches. The target needs
+one key per vector lane.
 
 ## Wrong guesses
 
@@ -44,5 +72,5 @@ skips, so it misnumbered the later cars. The intervals now leave room for the la
 **That state 0 of each lane group lists the cars in lane order.** With stops it does not, and the keys confused identical cars. About
 one random lot in 1,000 showed it, as a solution that could not be traced.
 
-**That the scalar generator kept 255 tiles on 32×32 cells at depth 0 with `--solution-only`.** The displayed depth still stays for 18 s,
-and it does under `slide` too. Hashing, sorting and encoding the wide keys take more time than the generator.
+**That the scalar generator kept 255 tiles on 32×32 cells at depth 0 with `--solution-only`.** The cause was the
+[expansion of the goal's depth](goal-depth.md).
