@@ -49,8 +49,8 @@ class GroupGenerator final : public MoveGenerator {
   [[nodiscard]] std::size_t get_max_pass_move_count() const override { return 1; }
 
   std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
-    visit_positions(
-        keys, [&](std::span<const KeyWord> key) { return can_be_goal(key); }, [] {});
+    const auto is_needed = [&](std::span<const KeyWord> key) { return can_be_goal(key); };
+    visit_positions(keys, is_needed, [] {});
     return goal_keys_.get_words();
   }
 
