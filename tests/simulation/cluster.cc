@@ -13,6 +13,8 @@ Cluster::Cluster(const Scenario& scenario)
             const auto& capacities = scenario.memory_capacities;
             if (capacities.contains(environment.node_id))
               environment.memory_accountant = MemoryAccountant(capacities.at(environment.node_id));
+            environment.has_only_loopback_links =
+                scenario.loopback_ids.contains(environment.node_id);
             if (on_process_start) on_process_start();
             if (environment.is_worker()) {
               return create_worker_service(environment, [&](auto&... arguments) {

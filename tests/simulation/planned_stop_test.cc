@@ -45,6 +45,40 @@ Scenario create_unequal_scenario(const std::vector<NodeId>& small_ids) {
   return scenario;
 }
 
+// Returns a scenario in which each round looks ahead, and a thin depth returns to one node.
+Scenario create_narrowing_scenario() {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.work_duration = {20ms, 40ms, 0, 40ms};
+  scenario.tuning.positions_per_thread = 100;
+  scenario.tuning.min_lookahead_key_count = 1;
+  return scenario;
+}
+
+TEST(PlannedStopTest, SuspensionOfASearchThatNarrowsToOneNodeRepeatsNoLookahead) {
+  const auto wait_for_width = [](LargeJob& job, bool is_distributed) {
+    return job.wait_for_job(0, [=](const Job& running) {
+      return running.progress && (running.progress->node_count > 1) == is_distributed;
+    });
+  };
+  RunningJob undisturbed_job(create_narrowing_scenario(), 0);
+  wait_for_width(undisturbed_job, true);
+  const std::size_t narrow_depth =
+      wait_for_width(undisturbed_job, false).progress.value().depth_histogram.size();
+
+  std::uint64_t suspension_count = 0;
+  for (Duration delay{}; delay < 1500ms; delay += 100ms) {
+    SCOPED_TRACE(testing::Message() << "delay_milliseconds=" << delay / 1ms);
+    RunningJob job(create_narrowing_scenario(), narrow_depth - 3);
+    // The driver then waits for the others, and looks ahead.
+    for (const NodeId node_id : {1, 2}) job.simulator.slow_down_node(node_id, 4);
+    job.simulator.run_for(delay);
+    terminate_nodes(job, {2});
+    expect_no_repeated_work(job, 0);
+    suspension_count += job.count_probes("engine.suspend_alone");
+  }
+  EXPECT_GT(suspension_count, 0);
+}
+
 TEST(PlannedStopTest, MatricesPassOverANodeThatCannotHoldThem) {
   for (const NodeId small_id : {1, 2}) {
     SCOPED_TRACE(testing::Message() << "small_id=" << small_id);

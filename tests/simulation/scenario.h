@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,8 @@ struct Scenario {
   std::map<NodeId, std::uint64_t> memory_capacities;
   // Replaces tuning.conversion_depth on some nodes, as unequal memory changes a driver's choice.
   std::map<NodeId, std::optional<std::uint64_t>> conversion_depths;
+  // These nodes send records of matrices without pruning, merging or coding them.
+  std::set<NodeId> loopback_ids;
   std::size_t client_count = 1;
   std::size_t max_job_count = 1;
   Duration workload_duration{};

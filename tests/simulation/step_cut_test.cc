@@ -2,7 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <cstring>
+
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
+#include "engine/protocol/routed_run.h"
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/routed_run_loss.h"
 
 namespace neroli::simulation {
 namespace {
@@ -111,6 +117,100 @@ TEST_P(StepCutTest, SecondFailureCutsTheResumedStep) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Depths, StepCutTest, ::testing::Values(30, 41, 52, 79, 90));
+
+// Gives the candidates in `routed_runs`, which is the start of `message`, a role that no step of
+// matrices reads. With `omits_runs`, they go to the receiver's log instead of its input. Returns
+// true if there are any.
+bool hide_candidates(bool omits_runs, const FrameTrailer& frame, std::string_view routed_runs,
+                     std::string& message) {
+  take_suffix(routed_runs, frame.summary_size);
+  bool has_candidates = false;
+  while (!routed_runs.empty()) {
+    auto trailer = take_trailer<RoutedRunTrailer>(routed_runs);
+    if (trailer.role == kCandidateRole) {
+      trailer.role = kAcceptedRole;
+      if (omits_runs) trailer.tag = kFirstCopyTag;
+      std::memcpy(&message[routed_runs.size()], &trailer, sizeof(trailer));
+      has_candidates = true;
+    }
+    take_suffix(routed_runs, trailer.size);
+  }
+  return has_candidates;
+}
+
+// The members lack candidates in one step, and cut that step before its digests are compared.
+// The parameter is the depth.
+class CutOfWrongInputTest : public ::testing::TestWithParam<std::size_t> {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_cut_scenario();
+    scenario.loopback_ids = {0, 1, 2, 3};
+    scenario.tuning.min_lookahead_key_count = UINT32_MAX;
+    return scenario;
+  }
+
+  CutOfWrongInputTest() {
+    job_.network.set_message_hook([this](Message& message) {
+      std::string_view payload = message.payload;
+      if (message.channel != Channel::kSearchData ||
+          take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame)
+        return MessageAction{};
+      const auto frame = take_trailer<FrameTrailer>(payload);
+      if (frame.kind != FrameKind::kRoutedRuns && frame.kind != FrameKind::kEndMarker)
+        return MessageAction{};
+      if (frame.round == damaged_round_.value_or(frame.round) &&
+          hide_candidates(omits_runs_, frame, payload, message.payload))
+        damaged_round_ = frame.round;
+      has_cut_report_ |= frame.kind == FrameKind::kEndMarker && damaged_round_.has_value() &&
+                         frame.round > *damaged_round_;
+      return MessageAction{};
+    });
+  }
+
+  // A search with a wrong depth need not end, so this compares the next depths first.
+  void verify_result(NodeId node_id) {
+    job_.network.set_message_hook(nullptr);
+    const std::vector<std::uint64_t> histogram =
+        job_.wait_for_depth(node_id, GetParam() + 10).progress.value().depth_histogram;
+    const auto& expected = get_large_job_puzzle().result.depth_histogram;
+    ASSERT_EQ(std::ranges::mismatch(histogram, expected).in1, histogram.end());
+    job_.verify_result(node_id);
+  }
+
+  RunningJob job_{create_scenario(), GetParam()};
+  std::optional<std::uint64_t> damaged_round_;
+  bool omits_runs_ = true;
+  bool has_cut_report_ = false;  // A member has finished its tasks of the next round.
+};
+
+TEST_P(CutOfWrongInputTest, NewDriverDoesNotResumeFromIt) {
+  ASSERT_TRUE(wait_for_probes(job_, "engine.rejected_step", 1));
+  job_.simulator.crash_node(0);
+  verify_result(1);
+}
+
+TEST_P(CutOfWrongInputTest, ResumptionComparesTheReplacedInput) {
+  ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
+  // This ends the attempt without excluding a member.
+  job_.network.set_message_hook([has_removed_run = false](Message& message) mutable {
+    if (!has_removed_run && message.channel == Channel::kSearchData)
+      has_removed_run = remove_routed_run(message.payload);
+    return MessageAction{};
+  });
+  ASSERT_TRUE(wait_for_probes(job_, "engine.missing_routed_run", 1));
+  ASSERT_EQ(job_.count_probes("engine.digest_mismatch"), 0);
+  verify_result(0);
+}
+
+// Recomputed candidates have other digests, so only a wrong role shows after a loss.
+TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideAWrongRole) {
+  omits_runs_ = false;
+  ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
+  job_.simulator.crash_node(2);
+  verify_result(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, CutOfWrongInputTest, ::testing::Values(30, 41, 52));
 
 }  // namespace
 }  // namespace neroli::simulation

@@ -21,11 +21,12 @@ void write_fragment(wire::EntryFragment& fragment, EntriesByIndex& entries,
   };
   if (!entries.contains(fragment.index()) || std::ranges::any_of(blocks, is_outside))
     throw CorruptDataError(fmt::format("malformed fragment with index={}", fragment.index()));
-  auto& [header, content] = entries.at(fragment.index());
+  LogEntry& entry = entries.at(fragment.index());
+  EntryContent& content = entry.content;
   content.file->append_blocks(std::move(*fragment.mutable_content()), blocks);
   content.blocks.insert(content.blocks.end(), blocks.begin(), blocks.end());
   if (!fragment.is_last()) return;
-  content.file->append_footer(header, content.blocks);
+  content.file->append_footer(entry.header, content.blocks);
   complete_entries.insert(entries.extract(fragment.index()));
 }
 

@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "engine/log/segment_file.h"
 #include "engine/protocol/interval_set.h"
+#include "engine/protocol/round_summary.h"
 #include "engine/resources/run_store.h"
 #include "search/step/representation.h"
 
@@ -37,6 +39,8 @@ struct EntryContent {
 struct LogEntry {
   wire::EntryHeader header;
   EntryContent content = {};
+  // Of a StepCut in memory, by role: the digests of the step's input, less those of `content`.
+  std::optional<SumList> cut_digests = {};
 };
 
 using EntryPointer = std::shared_ptr<const LogEntry>;

@@ -91,6 +91,8 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (is_storage_failure(failure) || is_corruption(failure) ||
       failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
     job_->step_cache.discard_results();
+  // Another driver would not know that the step's input, and so any cut of it, is wrong.
+  if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) log_.remove_kept_snapshots();
   phase_ = Phase::kFailed;
   failure_ = failure;
   links_.close_links(failure);

@@ -179,11 +179,12 @@ void ReplayTable::plan_load(RoundPlan& plan) {
 void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
                                 const wire::SnapshotSource& source, const EntryPointer& entry) {
   const IntervalSet intervals = list_source_intervals(source);
+  const bool is_whole = intervals == decode_intervals(entry->header.covered());
   const bool stays = stays_with_holder(index, source);
   if (source.is_seed()) record_probe("engine.replay_seed");
-  if (index == get_open_index() && entry->header.has_seeds()) report_.set_has_seeds(true);
+  if (index == get_open_index() && entry->header.has_seeds()) report_seeds(*entry, is_whole);
   EntryContent content = entry->content;
-  if (!content.file && intervals == decode_intervals(entry->header.covered())) {
+  if (!content.file && is_whole) {
     move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
   } else {
     record_probe("engine.read_snapshot");
@@ -194,6 +195,30 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
   add_transfers(plan, index,
                 {.content = std::move(content), .owners = build_own_map(intervals), .entry = entry},
                 /*is_routed_later=*/!stays);
+}
+
+// In loaded_digests, the steps are followed by the sum of LogEntry::cut_digests, and by the count
+// of the snapshots with seeds that it omits.
+int ReplayTable::get_cut_digest_index() const { return plan_.steps_size() * kSumsPerStep; }
+
+void ReplayTable::report_seeds(const LogEntry& snapshot, bool is_whole) {
+  report_.set_has_seeds(true);
+  SumList& digests = *report_.mutable_loaded_digests();
+  if (!snapshot.cut_digests || !is_whole || snapshot.header.attempt_id() != state_.attempt_id())
+    return add_sum(digests, get_cut_digest_index() + kSumsPerStep, 1);
+  for (int offset = 0; offset < kSumsPerStep; ++offset)
+    add_sum(digests, get_cut_digest_index() + offset, get_sum(*snapshot.cut_digests, offset));
+}
+
+// No round has verified the input that a cut has replaced, so its digests count instead.
+void ReplayTable::verify_open_input(wire::RoundSummary summary) const {
+  const bool has_cut_digests =
+      !state_.has_seeds() && get_sum(input_digests_, get_cut_digest_index() + kSumsPerStep) == 0;
+  for (int offset = 0; has_cut_digests && offset < kSumsPerStep; ++offset) {
+    for (SumList* digests : {summary.mutable_read_digests(), summary.mutable_expected_digests()})
+      add_sum(*digests, offset, get_sum(input_digests_, get_cut_digest_index() + offset));
+  }
+  verify_restored_input(state_, summary, has_original_input(), has_seeds_ && !has_cut_digests);
 }
 
 void ReplayTable::load_output(RoundPlan& plan, std::size_t index,
@@ -277,7 +302,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
       if (has_seeds_) record_probe("engine.resume_from_seeds");
-      verify_restored_input(state_, summary, has_original_input(), has_seeds_);
+      verify_open_input(summary);
       state_.set_has_seeds(has_seeds_);
       *state_.mutable_expected_digests() = summary.read_digests();
     }

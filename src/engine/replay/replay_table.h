@@ -59,6 +59,9 @@ class ReplayTable final : public RoundTable {
   void plan_load(RoundPlan& plan);
   void load_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
                      const EntryPointer& entry);
+  [[nodiscard]] int get_cut_digest_index() const;
+  void report_seeds(const LogEntry& snapshot, bool is_whole);
+  void verify_open_input(wire::RoundSummary summary) const;
   void load_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
                    const EntryPointer& entry);
   void add_transfers(RoundPlan& plan, std::size_t index, Transfer transfer,

@@ -6,6 +6,13 @@
 #include "base/probe.h"
 
 namespace neroli {
+namespace {
+
+void subtract_digest(SumList& digests, RunRole role, const KeyDigest& digest) {
+  add_digest(digests, role, KeyDigest() -= digest);
+}
+
+}  // namespace
 
 StepCut::StepCut(LogEntry snapshot, std::uint64_t key_interval)
     : header_(std::move(snapshot.header)),
@@ -28,8 +35,13 @@ void StepCut::add_results(const StepResults& results) {
         "step={}: the seeds have {} keys, which differ from the written depth", header_.step(),
         digest.count);
   completed_runs_.insert(completed_runs_.end(), runs.begin(), runs.end());
+  const SumList& read_digests = results.summary.read_digests();
+  for (const RunRole role : {kOlderRole, kPreviousRole, kCandidateRole})
+    add_digest(cut_digests_, role, get_digest(read_digests, role));
+  subtract_digest(cut_digests_, kCandidateRole, digest);
+  subtract_digest(cut_digests_, kPrivateRole, get_digest(read_digests, kPreviousRole));
   for (const RunRole role : kStepInputRoles)
-    read_key_count_ += get_digest(results.summary.read_digests(), role).count;
+    read_key_count_ += get_digest(read_digests, role).count;
 }
 
 std::optional<LogEntry> StepCut::take_snapshot() {
@@ -39,7 +51,7 @@ std::optional<LogEntry> StepCut::take_snapshot() {
   const auto unfinished = std::make_shared<const IntervalSet>(unfinished_intervals_);
   const auto finished = std::make_shared<const IntervalSet>(
       subtract_intervals(decode_intervals(header_.covered()), unfinished_intervals_));
-  LogEntry snapshot{header_};
+  LogEntry snapshot{.header = header_, .cut_digests = cut_digests_};
   EntryContent& content = snapshot.content;
   const auto add_part = [&](RunRole role, const std::shared_ptr<StoredRun>& run,
                             const std::shared_ptr<const IntervalSet>& intervals,
@@ -58,8 +70,9 @@ std::optional<LogEntry> StepCut::take_snapshot() {
       return !add_part(role, run, unfinished, *finished);
     });
   }
-  content.runs[kGoalRole] = input_[kGoalRole];
-  content.runs[kPrivateRole] = input_[kPrivateRole];
+  // An input with accepted runs is wrong, which the digests of the resumed step must still show.
+  for (const RunRole role : {kGoalRole, kPrivateRole, kAcceptedRole})
+    content.runs[role] = input_[role];
   for (const auto& run : input_[kPreviousRole]) {
     add_part(kPreviousRole, run, unfinished, *finished);
     add_part(kPrivateRole, run, finished, *unfinished);

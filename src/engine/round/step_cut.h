@@ -27,6 +27,7 @@ class StepCut {
   RunTable input_;  // Without the runs that only finished tasks need.
   IntervalSet unfinished_intervals_;
   RunList completed_runs_;
+  SumList cut_digests_;  // See LogEntry.
   std::uint64_t key_interval_;
   std::uint64_t read_key_count_ = 0;  // Since the last snapshot.
 };
