@@ -329,6 +329,27 @@ TEST(ReplayTest, FallbackToPositionsSurvivesATotalPowerLoss) {
   }
 }
 
+// The snapshots before the fallback are deeper, but must not delay or replace the new ones.
+TEST(ReplayTest, FallbackToPositionsSavesASnapshotWithinTwoIntervals) {
+  const Scenario scenario = create_fallback_scenario();
+  RunningJob job(scenario);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.fall_back_to_positions") > 0; }, 1h));
+  const auto get_depth = [&] {
+    return job.wait_for_depth(0, 0).progress.value().depth_histogram.size();
+  };
+  job.simulator.run_for(scenario.tuning.snapshot_interval);
+  const std::size_t min_depth = get_depth();
+  job.simulator.run_for(scenario.tuning.snapshot_interval);
+  const std::size_t max_depth = get_depth() + 1;
+  restart_all_nodes(job);
+  const std::size_t resumed_depth = get_depth();
+  EXPECT_GE(resumed_depth, min_depth);
+  EXPECT_LE(resumed_depth, max_depth) << "the search has resumed from before the fallback";
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);
+}
+
 TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {
   RunningJob job(create_long_job_scenario(9, 1), kLateDepth);
   cut_all_power(job);

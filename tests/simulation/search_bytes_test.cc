@@ -38,12 +38,13 @@ double measure_checkpoint_bytes(Simulator& simulator, const std::vector<std::uin
          static_cast<double>(histogram.at(depth - 1) + histogram.at(depth - 2));
 }
 
-TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
+// Without `moves_bands`, bands move only when the width changes.
+void expect_few_bytes(bool moves_bands, double max_product_bytes_per_position) {
   constexpr std::size_t kWideDepth = 105;
   Scenario scenario = create_large_job_scenario(kMeasuredNodeCount, 1);
   scenario.tuning = {};
   scenario.tuning.positions_per_thread = 1000;
-  scenario.tuning.move_repayment_percent = 1'000'000;  // Bands move only when the width changes.
+  if (!moves_bands) scenario.tuning.move_repayment_percent = 1'000'000;
   scenario.options.work_duration = {5ms, 10ms, 0, 10ms};
   SolvedPuzzle puzzle;
   puzzle.canonical_puzzle = serialize_puzzle(read_workload("sliding-slide-30m"));
@@ -60,9 +61,17 @@ TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
   const auto position_count = static_cast<double>(outcome.result.reachable_positions);
   const SearchStatistics& statistics = outcome.statistics;
   const std::uint64_t product_bytes = statistics.bytes_sent - statistics.checkpoint_bytes_sent;
-  EXPECT_LT(static_cast<double>(product_bytes) / position_count, 0.5);
+  EXPECT_LT(static_cast<double>(product_bytes) / position_count, max_product_bytes_per_position);
   // The number of checkpoints follows the simulated time, and so the number of tasks.
   EXPECT_LT(statistics.checkpoint_bytes_sent, product_bytes / 2);
+}
+
+TEST(SearchBytesTest, MatricesSendAndStoreFewBytesPerPosition) {
+  expect_few_bytes(/*moves_bands=*/false, 0.5);
+}
+
+TEST(SearchBytesTest, BandMovesAddFewBytesPerPosition) {
+  expect_few_bytes(/*moves_bands=*/true, 0.7);
 }
 
 }  // namespace
