@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/aimed_faults.h"
 #include "tests/simulation/bounded_search_check.h"
 #include "tests/simulation/diverged_attempts.h"
 #include "tests/simulation/representation_check.h"
@@ -47,6 +48,10 @@ RepresentationCheck check_random_divergence(std::uint64_t seed) {
   return check_divergence(draw_divergence(seed));
 }
 
+void print_probe_counts() {
+  for (const auto& [name, count] : get_probe_counts()) fmt::print("probe {} {}\n", name, count);
+}
+
 // Prints the failures, and returns their number.
 std::size_t count_failures(RepresentationCheck (*run_check)(std::uint64_t),
                            std::uint64_t first_seed, std::uint64_t seed_count) {
@@ -55,9 +60,11 @@ std::size_t count_failures(RepresentationCheck (*run_check)(std::uint64_t),
     const RepresentationCheck check = run_check(seed);
     if (check.error.empty() && check.difference.empty()) continue;
     fmt::print("seed={} FAILED {}{}\n", seed, check.error, check.difference);
+    std::fflush(stdout);
     ++failure_count;
   }
   fmt::print("puzzles={} failures={}\n", seed_count, failure_count);
+  print_probe_counts();
   return failure_count;
 }
 
@@ -78,6 +85,7 @@ int run_program(int argument_count, char** arguments) {
   for (const auto& [flag, check, subject] :
        {std::tuple("--lots", &check_random_lot, "lane labels"),
         std::tuple("--matrices", &check_random_matrices, "bit matrices"),
+        std::tuple("--aimed", &check_aimed_faults, "matrices with faults near cuts and seeds"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
         std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
         std::tuple("--rules", &check_random_rules, "thin walls, stops and groups"),
@@ -105,7 +113,7 @@ int run_program(int argument_count, char** arguments) {
     std::fflush(stdout);
     if (has_failed && stops_at_failure) break;
   }
-  for (const auto& [name, count] : get_probe_counts()) fmt::print("probe {} {}\n", name, count);
+  print_probe_counts();
   return has_failed ? 1 : 0;
 }
 
