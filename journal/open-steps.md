@@ -74,7 +74,7 @@ finished and unfinished bands are filtered only when a recovery reads them.
 | cost | size |
 | --- | --- |
 | A failure repeats the finished bands' products. | Less than the whole open step, which it repeated before. The design would have repeated only the running tasks. |
-| A recovery cannot compare the older depth with the original attempt. | It still compares depth d-1 and the goals. The cut checks its seeds against the tasks' digests. |
+| A second recovery of one step cannot compare the older depth with the original attempt. | It still compares depth d-1 and the goals. The cut checks its seeds against the tasks' digests. At first this held for [every recovery](bugs/unverified-cut.md). |
 | The kept snapshot's eviction and `StepCache` remain. | Positions and labels have no seeds, and under recurring failures only results that accumulate guarantee progress. |
 
 Not built: the same cut for single positions, with depth d as accepted runs; a cut for a sole member; and a stop that hands the cut over
