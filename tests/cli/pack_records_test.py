@@ -39,6 +39,20 @@ class StrictTest(CommandTest):
         process = self.solve_rows([UNSOLVABLE_LOT], "--strict", "--json", expected_status=1)
         self.assertNotIn("analysis", json.loads(process.stdout))
 
+    def test_unsolvable_design_gets_no_analysis(self):
+        # It has 30 positions, but very many without one piece.
+        start = ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"]
+        design = json.dumps({"start": start, "goal": ["....."] * 4 + ["...AA"] * 2})
+        pack = self.write_file("pack.jsonl", f"{design}\n{design}")
+        options = ("--strict", "--max-positions", 1000)
+        process = self.run_neroli("solve", pack, *options, expected_status=1)
+        self.assertEqual(process.stderr.count("the puzzle is unsolvable"), 2)
+
+    def test_duplicate_of_a_card_in_an_earlier_chunk_is_found(self):
+        rows = [EASY_LOT, *[UNSOLVABLE_LOT] * 1200, MOVED_EASY_LOT, EASY_LOT]
+        process = self.solve_rows(rows, "--strict", expected_status=1)
+        self.assertEqual(process.stderr.count("is a duplicate of pack.csv:2\n"), 2)
+
     def test_solution_only_finds_duplicates(self):
         options = ("--strict", "--solution-only")
         self.solve_rows([f"{EASY_LOT},2,1", OTHER_LOT], *options, expected_status=0)

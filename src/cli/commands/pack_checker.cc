@@ -15,8 +15,24 @@ void PackChecker::check_result(const PuzzleEntry& entry, const client::Json& job
   if (options_.is_strict || (!options_.read_options.metric && !options_.read_options.target))
     compare_stated_figures(entry, job);
   if (!options_.is_strict) return;
-  if (job.at("result").at("solvable") == false) report_finding(entry, "the puzzle is unsolvable");
-  if (!job.contains("analysis")) return;
+  const bool is_unsolvable = job.at("result").at("solvable") == false;
+  if (is_unsolvable) report_finding(entry, "the puzzle is unsolvable");
+  if (job.contains("analysis")) return check_duplicate(entry, job);
+  if (!is_unsolvable) compare_counts(entry, job.at("result"));
+}
+
+void PackChecker::compare_counts(const PuzzleEntry& entry, const client::Json& result) {
+  const auto [first, is_first] = first_entries_.try_emplace(
+      std::pair(result.at("reachable_positions"), result.at("goal_positions")), entry);
+  if (is_first) return;
+  if (auto first_entry = std::exchange(first->second, std::nullopt))
+    possible_duplicates_.push_back(std::move(*first_entry));
+  possible_duplicates_.push_back(entry);
+}
+
+void PackChecker::check_duplicate(const PuzzleEntry& entry, const client::Json& job) {
+  if (!job.contains("analysis"))
+    return report_finding(entry, "the analysis for duplicates has failed; run it with --analyze");
   const auto [first, is_first] = first_sources_.try_emplace(
       job.at("analysis").at("component_id").get<std::string>(), format_entry_source(entry));
   if (!is_first) report_finding(entry, "the puzzle is a duplicate of " + first->second);

@@ -130,8 +130,6 @@ class PackPipeline {
   }
 
   void submit_chunk(std::vector<PuzzleEntry> entries) {
-    // Duplicates are found by their component_id.
-    if (options_.is_strict && entries.size() > 1) options_.analyzes = true;
     std::vector<JobReply> replies =
         submit_entries(session_.get_client(), entries, options_, submitted_count_);
     if (!printer_)
@@ -156,6 +154,21 @@ class PackPipeline {
       for (std::size_t index = 0; index < chunk.entries.size(); ++index) print_entry(index);
     }
     chunks_.pop_front();
+    analyze_possible_duplicates();
+  }
+
+  void analyze_possible_duplicates() {
+    const std::vector<PuzzleEntry> entries = checker_.take_possible_duplicates();
+    if (entries.empty()) return;
+    Options options = options_;
+    options.analyzes = true;
+    options.finds_hardest_start = false;
+    options.method = "auto";
+    options.tag.clear();  // The tag lists each card once.
+    std::vector<JobReply> replies = submit_entries(session_.get_client(), entries, options);
+    wait_with_progress(session_.get_client(), replies, [&](std::size_t index) {
+      checker_.check_duplicate(entries[index], replies[index].job);
+    });
   }
 
   Options options_;
