@@ -129,6 +129,7 @@ class AdmissionFaultTest : public testing::TestWithParam<int> {
     if (submitted.is_cancelled && ended.state == JobState::kCancelled) return;
     ASSERT_TRUE(ended.outcome) << ended.error;
     if (submitted.options.analyze) {
+      EXPECT_EQ(ended.outcome->result, get_analyzed_puzzle().result);
       EXPECT_EQ(ended.outcome->analysis, get_expected_analysis());
       return;
     }
@@ -164,10 +165,18 @@ TEST_P(AdmissionFaultTest, EndsEveryJobExactlyAndReleasesEveryClaim) {
     for (std::uint64_t count = has_faults_ ? random_.draw_integer(1, 3) : 0; count > 0; --count)
       ASSERT_NO_FATAL_FAILURE(inject_random_fault(random_.draw_integer(0, node_count_ - 1)));
   }
-  // Any leaked claim of a member would block these.
   for (NodeId node_id = 0; node_id < node_count_; ++node_id)
     submit_analysis(node_id, JobPriority::kLow);
   for (const SubmittedJob& submitted : jobs_) ASSERT_NO_FATAL_FAILURE(verify_job(submitted));
+  simulator_.run_for(30s);
+  for (const auto& [node_id, host] : job_.cluster.search_hosts) {
+    const AdmissionQueue& queue = host->get_admission_queue();
+    for (int index = 0; index <= static_cast<int>(JobPhase::kTables); ++index) {
+      const auto phase = static_cast<JobPhase>(index);
+      EXPECT_EQ(queue.count_granted(phase) + queue.count_waiting(phase), 0)
+          << "node_id=" << node_id << " phase=" << index;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionFaultTest, testing::Range(0, 4));

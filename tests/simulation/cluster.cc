@@ -26,7 +26,10 @@ Cluster::Cluster(const Scenario& scenario)
             environment.record_executor = executor.get();
             return std::shared_ptr<JobService>(create_job_service(
                 environment, stores[environment.node_id],
-                [&](auto&... arguments) { return create_search_service(arguments..., tuning); }));
+                [&](Environment& /*environment*/, Gatherer& gatherer, SearchHost& host) {
+                  search_hosts[environment.node_id] = &host;
+                  return create_search_service(environment, gatherer, host, tuning);
+                }));
           }) {}
 
 bool Cluster::is_responsive(NodeId node_id) const {

@@ -53,6 +53,7 @@ class Cluster {
   std::function<void()> on_process_start;  // If set, it runs before a process creates its services.
   std::vector<MemoryRecordStore> stores;
   std::vector<std::unique_ptr<SuspendableExecutor>> record_executors;  // Of the current processes.
+  std::map<NodeId, SearchHost*> search_hosts;                          // Valid while the node runs.
   Simulator simulator;  // Last, because its nodes use `stores` and `record_executors`.
 };
 

@@ -120,7 +120,9 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) 
     job.cluster.simulator.crash_node(0);
     const Job ended = job.wait_for_end(3 - small_id);
     ASSERT_TRUE(ended.outcome) << ended.error;
-    EXPECT_TRUE(ended.outcome->analysis.value().optimal_solutions);
+    EXPECT_EQ(ended.outcome->result.reachable_positions, 3'932'160);
+    // The 10 blockers move in any order, each up or down: 10! * 2^10.
+    EXPECT_EQ(ended.outcome->analysis.value().optimal_solutions.value().count, "3715891200");
   }
 }
 

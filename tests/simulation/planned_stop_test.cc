@@ -366,7 +366,11 @@ TEST(RetirementTest, DriverWithAHungDiskPassesOnABlockedAnalysis) {
   job.select_job(analysis_id);
   const Job ended = job.wait_for_end(1);
   EXPECT_TRUE(ended.outcome.value().analysis);
+  EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
   EXPECT_EQ(ended.outcome->statistics.recoveries, 1);
+  EXPECT_LT(ended.outcome->statistics.positions_expanded,
+            3 * ended.outcome->result.reachable_positions / 2)
+      << "only the driver's part of the search may be repeated";
   EXPECT_NE(ended.driver_id, 0);
 }
 
