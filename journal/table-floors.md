@@ -40,5 +40,15 @@ last rules of [the choice of the method](bounded-search.md). Its bound was 49, a
 | 174, extrapolated at 12% per move | 21 billion | 240 s; 370 to 900 s with the earlier limits and the overshoot of the last |
 | 227, extrapolated at 10 to 12.5% | 2 to 12 trillion | 220 to 1,200 core-hours; 1.5 times that with the earlier limits |
 
+A later run with the new rules had 32 threads on four cores, and `--max-seconds 430`. It became bounded after 246 CPU s, and its three levels took 12, 42 and 104 CPU s, with a beam search in the first.
+After the limit 147 (1.07 billion positions, 39 s), it chose the final limit 161, and refuted it with 4.8 billion positions in 176 s and 6.3 GB. The interval was 162 to 244.
+That run planned for 80% of the remaining time. The share is now 70%, because the tables and the beam of the same round are not yet part of the job's time; they took 33 s.
+
+| not built | reason |
+| --- | --- |
+| Omitted successors with floors | The generator of this tray omits none under `piece`, whatever the bound. |
+| A lower bound from a running search | It is the depth plus the least bound of the frontier. Most of the work is done about 49 depths before the limit, where that should still be below the previous limit. Not measured. |
+| A table of covered cells per rank field in the decoder | Decoding takes 23% with AVX2. A count of the instructions suggests a gain of 5 to 9% in all, which is less than one move. |
+
 The widest depth would have about a tenth of the positions. The run's peak of 61 GiB suggests roughly 12 bytes for each, or 2.5 to 15 TB.
 The proof therefore does not fit in 300 core-hours.

@@ -29,7 +29,7 @@ namespace {
 // The limits are chosen so that each search costs about this many times the one before it.
 constexpr std::uint64_t kTargetGrowth = 3;
 // The last search before max_seconds is planned to take this share of the remaining time.
-constexpr double kFinalSearchTimeShare = 0.8;
+constexpr double kFinalSearchTimeShare = 0.7;
 // A probe's tables, and a beam search, cost at most these fractions of the search's work so far.
 constexpr std::uint64_t kProbeTableDivisor = 8;
 constexpr std::uint64_t kDistantGoalTableDivisor = 4;

@@ -88,9 +88,9 @@ TEST(BoundPlannerTest, FitsTheLastLimitToMaxSeconds) {
     return plan_bounded_search(state, context, {}).next_phase().move_limit();
   };
   EXPECT_EQ(choose_limit(0), 110);
-  EXPECT_EQ(choose_limit(140), 110);
-  EXPECT_EQ(choose_limit(120), 118);
-  EXPECT_EQ(choose_limit(45), 106);
+  EXPECT_EQ(choose_limit(160), 110);
+  EXPECT_EQ(choose_limit(120), 117);
+  EXPECT_EQ(choose_limit(45), 105);
   EXPECT_EQ(choose_limit(15), 101);
 }
 
