@@ -17,7 +17,7 @@ that mixes all metrics, pockets, gates, masks, stops, thin walls, `interchangeab
 | --- | --- | --- |
 | All six fields, `with`, the hardest start, removable pieces, solution counts and first moves | The Python solver | 2,200 rule puzzles and 156 boards of pushed tiles under `auto` and `--method bounded`, 1,117 as matrices and 324 as labels; before and after the fast generators |
 | `hints --within` 0 to 2: rows, distances, and the legality and gain of moves | The Python solver | 2,050 |
-| Rule puzzles of 2,000 to 150,000 positions | The scalar generator | 47 |
+| Rule puzzles of 2,000 to 500,000 positions | The scalar generator | 226, of which 102 also as matrices and 18 as labels |
 | Other puzzles of up to 400,000 positions | Release 0.4.1 | 82 |
 | `component_id` and removable pieces | Release 0.4.1 | 1,345 |
 | `component_id` after 20 moves and, without stops, a transposition | Itself | 1,000 |
