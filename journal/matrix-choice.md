@@ -83,7 +83,7 @@ The wrong guess was that density alone is safe: the last design reaches 2% of it
 for searches of about 700 depths or more, whose forecast never exceeds the conversion's cost. Only a synthetic histogram tests it.
 The margin of 50 million is thin: `untuned-sliding-7x6`, which a late conversion would slow down twice, forecasts 47.
 
-Two designs stay at 1.4: `untuned-sliding-8x11` never converts, and Climb 15 does. Climb 15 grows like `sliding-piece-2g`, which
+Two designs stayed at 1.4: `untuned-sliding-8x11` never converts, and Climb 15 did, until the [visits](#many-small-bands) counted. Climb 15 grows like `sliding-piece-2g`, which
 gains, but reaches 37% of its placements instead of 68%.
 
 **Plans.** `untuned-sliding-10x9` took more memory than in 0.4.0, which refused its 90 cells at once: it built a graph of 722,000 nodes
@@ -100,3 +100,36 @@ depths fill 0.3% of a matrix, so a word holds about one position, and vectors ga
 | Prefetching all tables of a band before its visit, since 45% of `pick_lines` waits for them | 1.5%; not kept |
 | Huge pages for the whole heap | 4 to 7%; not kept, as it needs an environment variable |
 | Evicting only as many idle tables as new ones need | Kept. 12,000 of 44,000 builds had been repeats in the last depths. |
+
+## Many small bands
+
+Climb 15 took 1.3 times the CPU time of 0.4.0, and 3.3 times its memory. It converted at a forecast of 600 million, a third of
+its break-even, because a large design may convert early. That discount suits tables, which are built once. Visits recur at every
+depth, and each costs about 400 positions: Climb 15's widest depth has 520 positions per band, and that of `sliding-piece-2g` 2,800.
+
+The discount of a plan that is not dense now ends at 42,000 positions per band, about 100 visits. The largest forecast of Climb 15
+is 35,000 per band, and the largest early one of `distinct-mixed` 52,000. The constant lies between them, so it is fitted,
+with a margin of 1.2 on each side.
+
+A dense plan now needs 210,000 legal positions per band too. Climb 15 and `sliding-skewed` have 153,000 and 178,000, and missed the
+density of 135 by less than 5%, beyond which both would have converted early. No dense workload is below 228,000. This is a
+precaution: no design was found that gains from it.
+
+| CPU seconds and MiB, one run of one thread on a loaded machine | before | after | positions | 0.4.0 |
+| --- | --- | --- | --- | --- |
+| Climb 15 Winter | 84, 557 | 66, 178 | 67, 138 | 65, 169 |
+| Climb 15 Summer | 94, 548 | 63, 178 | 64, 140 | |
+| `sliding-piece-2g`, which converts at depth 68 instead of 65 | 57, 823 | 59, 822 | | |
+| `distinct-mixed`, at depth 32 instead of 29; before and after ran simultaneously | 15.5, 232 | 15.5, 232 | 31, 215 | |
+| A new tray with 193,000 legal positions per band, no longer dense | 9.5, 222 | 10.0, 222 | | |
+| A new tray with 141,000, which still converts | 30, 553 | 28, 554 | | |
+
+In a replay of the workloads' histograms, only those two workloads convert at another depth, and Climb 15 Fall keeps positions too.
+
+| rejected by the forecasts | fault |
+| --- | --- |
+| No discount below a forecast of 1.5 billion | `distinct-mixed` converts after 142 instead of 2 million positions. |
+| The same minimum per band for dense plans | `sliding-step-2g` would need a forecast of 218 instead of 50 million. |
+
+Climb 15 is now as fast as in 0.4.0, but no faster. With positions, its profile is flat: 13% in the duplicate filter, 10% in the
+search for known keys, and no other function above 7%.

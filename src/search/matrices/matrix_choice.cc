@@ -41,11 +41,20 @@ double compute_break_even_count(const MatrixPlan& plan) {
   return std::max(kMinBreakEvenCount, kPositionsPerLine * plan.estimate_size());
 }
 
-// Returns true if `plan` repays its tables even if the search is very deep, or reaches only a part
-// of its `max_count` positions.
+// Returns the number of positions that cost as much as the visits of the bands. A visit costs about
+// 400 positions even if its matrices are nearly empty, and a band has at least about 100 of them.
+double compute_visit_cost(const MatrixPlan& plan) {
+  constexpr double kPositionsPerBand = 42'000;
+  return kPositionsPerBand * plan.band_count;
+}
+
+// Returns true if `plan` repays its tables and visits even if the search is very deep, or reaches
+// only a part of its `max_count` positions.
 bool is_dense_plan(const MatrixPlan& plan, double max_count) {
-  return std::min(plan.graph.count_words(), max_count) >=
-         kDenseBreakEvenFactor * compute_break_even_count(plan);
+  constexpr double kDenseVisitCostFactor = 5;
+  const double legal_count = plan.graph.count_words();
+  return legal_count >= kDenseVisitCostFactor * compute_visit_cost(plan) &&
+         std::min(legal_count, max_count) >= kDenseBreakEvenFactor * compute_break_even_count(plan);
 }
 
 // Returns the size of the last depth if it is large and the search is not past its peak, or else 0.
@@ -59,9 +68,9 @@ std::uint64_t get_sustained_frontier_size(std::span<const std::uint64_t> histogr
 
 // Returns the forecast that a conversion needs if the search can reach `max_count` positions. The
 // conversion's cost doubles with each postponement, so a design that can repay its tables many
-// times converts early. If it ends soon after all, it has visited only some of its bands.
+// times converts early. If it ends soon after all, it has visited only some of its bands. Unless
+// the plan is dense, the forecast must still repay the visits, which recur at every depth.
 double compute_required_count(const MatrixPlan& plan, double max_count) {
-  constexpr double kMinShare = 1.0 / 8;
   // Below this forecast, a later conversion takes only seconds of one thread.
   constexpr double kMinReducedCount = 300e6;
   // A dense plan risks less.
@@ -70,8 +79,8 @@ double compute_required_count(const MatrixPlan& plan, double max_count) {
   const double count = compute_break_even_count(plan);
   if (is_dense_plan(plan, max_count))
     return std::min(count, std::max(kMinDenseCount, count * kDenseShare));
-  return std::min(count,
-                  std::max(kMinReducedCount, count * std::max(count / max_count, kMinShare)));
+  return std::min(
+      count, std::max({kMinReducedCount, count * count / max_count, compute_visit_cost(plan)}));
 }
 
 // With less memory, most tables are built again at every depth.

@@ -37,6 +37,28 @@ TEST(MatrixChoiceTest, AWideFrontierConvertsADensePlanWithoutGrowthUntilItShrink
   EXPECT_FALSE(is_faster("sliding-step-40g", histogram));
 }
 
+TEST(MatrixChoiceTest, TheForecastMustRepayTheVisitsOfManySmallBands) {
+  constexpr std::uint64_t kMemoryBytes = 1U << 30;
+  const auto is_faster = [](const Puzzle& puzzle, const std::vector<std::uint64_t>& histogram) {
+    return are_matrices_faster(*choose_matrix_plan(puzzle, get_matrix_plan_limits(kMemoryBytes)),
+                               histogram, UINT64_MAX, kMemoryBytes);
+  };
+  // 27,000 bands. The forecasts are 1.0 and 1.3 billion, and the break-even is 1.4 billion.
+  const Puzzle thin_puzzle =
+      read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/sliding-piece-2g.toml").puzzle;
+  EXPECT_FALSE(is_faster(thin_puzzle, {7'550'000, 1'550'000}));
+  EXPECT_TRUE(is_faster(thin_puzzle, {7'140'000, 1'560'000}));
+
+  // 5,000 bands, and three times the break-even in legal positions. The forecasts are 0.1 and 0.9
+  // billion.
+  const Puzzle small_band_puzzle = parse_toml_puzzle(
+                                       "metric = 'piece'\nstart = ['.MMLL', 'GGMDD', 'E.KKD', "
+                                       "'BBJAN', 'BBCAH', 'FFCC.', 'FFII.']")
+                                       .puzzle;
+  EXPECT_FALSE(is_faster(small_band_puzzle, {4'100'000, 530'000}));
+  EXPECT_TRUE(is_faster(small_band_puzzle, {7'550'000, 1'550'000}));
+}
+
 TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
   const Puzzle puzzle =
       read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/small-axes.toml").puzzle;
