@@ -38,10 +38,14 @@ class SealedLookahead {
   [[nodiscard]] StepResults& get_results() { return results_; }
 
  private:
+  [[nodiscard]] std::uint64_t compute_task_load(const IntervalSet& intervals) const;
+  void plan_tasks(const RunTable& runs, const std::vector<bool>& sealed_slots);
+
   LoadProfile profile_;
   Limits limits_;
   SourceIndex sources_;
-  IntervalSet sealed_intervals_;  // Without a task.
+  IntervalSet sealed_intervals_;         // Without a task.
+  std::vector<StepTask> planned_tasks_;  // Not yet started, in descending order of prefixes.
   std::uint64_t started_load_ = 0;
   StepResults results_;
 };
