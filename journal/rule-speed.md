@@ -57,10 +57,11 @@ about 0.55 s on positions before it converts, with or without stops:
 
 ## What is left
 
-Pushed tiles take 2.07 times as long as `step`, and the generator has 12% of that. It omits a line only if the filter of the previous
+Pushed tiles take 1.6, 1.8 and 2.07 times as long as `step` in three runs, the last under the profiler and more load. The generator has
+12% of that. It omits a line only if the filter of the previous
 depth has one of its positions, which leaves 3.4 of five successors. Omitting all would need the last move's axis in the key.
 
-The Heart puzzle reaches 1.4 million positions per second, and Runaway 2.3 million, against a target of 5. Probes, the trace and fixed
+The Heart puzzle reaches 1.3 to 1.6 million positions per second, and Runaway 2.3 million, against a target of 5. Probes, the trace and fixed
 costs are under 5%. The scalar generator has over 80%: it tests 13 pieces per position, with unpredictable branches. The target needs
 one key per vector lane.
 
