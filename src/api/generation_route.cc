@@ -40,12 +40,21 @@ ordered_json parse_attempt_body(const std::string& text) {
     if (++value_count > kMaxAttemptValueCount) throw InputError("the body has too many values");
     return true;
   };
-  return ordered_json::parse(text, count_value, /*allow_exceptions=*/false);
+  ordered_json body = ordered_json::parse(text, count_value, /*allow_exceptions=*/false);
+  if (!body.is_object()) throw InputError("the body is not a JSON object");
+  return body;
 }
 
-HttpResponse run_attempt_request(const std::string& text, const std::string& version,
+HttpResponse run_attempt_request(const HttpRequest& request, const std::string& version,
                                  const MemoryAccountant& accountant,
-                                 const std::stop_token& stop_token) {
+                                 const std::stop_token& node_stop_token) {
+  std::stop_source stop_source;
+  const auto stop_attempt = [&] { stop_source.request_stop(); };
+  const std::stop_callback node_stop_callback(node_stop_token, stop_attempt);
+  const std::stop_callback disconnect_callback(request.disconnect_token, stop_attempt);
+  // A bad request gets its own error even without memory. Only a large one needs the reservation.
+  if (request.body.size() <= kMaxSmallBodySize)
+    decode_card_attempt(parse_attempt_body(request.body));
   const std::optional<MemoryReservation> reservation =
       accountant.reserve_bytes_evicting(kMaxAttemptBytes, MemoryClass::kTransient);
   if (!reservation) {
@@ -54,13 +63,18 @@ HttpResponse run_attempt_request(const std::string& text, const std::string& ver
                                "raise its --memory",
                                kMaxAttemptBytes >> 20));
   }
-  const ordered_json body = parse_attempt_body(text);
+  const ordered_json body = parse_attempt_body(request.body);
   const CardAttempt attempt = decode_card_attempt(body);
   if (!body.contains("version") || body.at("version") != version) {
     throw ApiError(ErrorCode::kUnavailable,
                    fmt::format("this node generates only for version {} of neroli", version));
   }
-  return create_json_response(200, encode_cards(run_card_attempt(attempt, stop_token)));
+  const Cards cards = run_card_attempt(attempt, stop_source.get_token());
+  // A client that has closed only its own side must not take a partial result for the whole.
+  if (stop_source.stop_requested())
+    throw ApiError(ErrorCode::kUnavailable,
+                   "the attempt was stopped, because its client closed the connection");
+  return create_json_response(200, encode_cards(cards));
 }
 
 }  // namespace
@@ -134,7 +148,7 @@ void GenerationRoute::serve_attempt(const ApiCallPointer& call) {
       [response, request = call->request, version = version_, stop_token = stop_source_.get_token(),
        accountant = call->reply_budget.get_accountant()] {
         try {
-          *response = run_attempt_request(request->body, version, accountant, stop_token);
+          *response = run_attempt_request(*request, version, accountant, stop_token);
         } catch (const std::exception& exception) {
           *response = convert_exception(exception).create_response();
         }

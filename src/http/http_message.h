@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <stdexcept>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -22,6 +23,8 @@ struct HttpRequest {
   std::string cluster_id;   // The cluster that the client expects. Empty: any.
   std::string client_name;  // From its RequestAdmission.
   std::string body;
+  // Stops if the client closes its side of the connection while it waits for the response.
+  std::stop_token disconnect_token{};
 };
 
 struct HttpResponse;

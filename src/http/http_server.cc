@@ -1,6 +1,7 @@
 #include "http/http_server.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <array>
 #include <boost/algorithm/string.hpp>
@@ -32,6 +33,7 @@ constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
 // Searches can overdraw the accountant. A batch must still be able to read or cancel their jobs.
 constexpr std::size_t kGuaranteedTotalBodySize = std::size_t{512} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
+constexpr std::chrono::milliseconds kDisconnectPollInterval{250};
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 // Returns the count of bytes that the peer has acknowledged, or 0 on an error.
@@ -41,6 +43,12 @@ std::uint64_t read_acknowledged_byte_count(TcpSocket& socket) {
   socklen_t size = sizeof(words);
   ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, words.data(), &size);
   return words.back();
+}
+
+// Also true behind unread input, such as a TLS alert or a pipelined request.
+bool has_peer_closed(TcpSocket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return ::poll(&descriptor, 1, /*timeout=*/0) > 0;
 }
 
 enum class Transfer : std::uint8_t { kNone, kRequestBody, kResponsePart };
@@ -109,6 +117,12 @@ class Session : public std::enable_shared_from_this<Session> {
                                               : read_acknowledged_byte_count(stream_.get_socket());
   }
 
+  // An expired timer can await its turn while the next timeout is set.
+  bool is_timer_current(error_code wait_error) {
+    return !wait_error && timer_.expiry() <= std::chrono::steady_clock::now() &&
+           stream_.get_socket().is_open();
+  }
+
   // The timeout starts again if `transfer` has advanced and blocks no other request.
   void set_timeout(std::chrono::steady_clock::duration timeout,
                    Transfer transfer = Transfer::kNone) {
@@ -119,10 +133,7 @@ class Session : public std::enable_shared_from_this<Session> {
     timer_.async_wait([this, self = shared_from_this(), timeout, transfer,
                        min_byte_count = count_transferred_bytes(transfer) + progress_bytes,
                        overload_count = server_.overload_count](error_code error) {
-      // An expired timer can await its turn while the next timeout is set.
-      if (error || timer_.expiry() > std::chrono::steady_clock::now() ||
-          !stream_.get_socket().is_open())
-        return;
+      if (!is_timer_current(error)) return;
       const bool blocks_requests = server_.overload_count != overload_count ||
                                    (response_.has_waiters && response_.has_waiters());
       if (blocks_requests || count_transferred_bytes(transfer) < min_byte_count)
@@ -267,8 +278,22 @@ class Session : public std::enable_shared_from_this<Session> {
     http::async_read(stream_, buffer_, *parser_, bind_step(&Session::dispatch_request));
   }
 
+  // Polls until the next use of timer_. Unread input would end a wait for readability at once.
+  void poll_disconnect() {
+    timer_.expires_after(kDisconnectPollInterval);
+    timer_.async_wait([this, self = shared_from_this()](error_code error) {
+      if (!is_timer_current(error)) return;
+      if (has_peer_closed(stream_.get_socket())) {
+        disconnect_source_.request_stop();
+      } else {
+        poll_disconnect();
+      }
+    });
+  }
+
   void dispatch_request() {
-    timer_.expires_at(std::chrono::steady_clock::time_point::max());
+    poll_disconnect();
+    request_.disconnect_token = disconnect_source_.get_token();
     request_.body = std::move(parser_->get().body());
     parser_->get().clear();  // Trailer fields have no limit on their count.
     set_reserved_body_size(request_.body.size());
@@ -384,6 +409,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   std::size_t header_size_ = 0;  // The bytes that parser_ has consumed.
   HttpRequest request_;
+  std::stop_source disconnect_source_;
   std::size_t max_body_size_ = 0;
   MemoryReservation body_reservation_;
   HttpResponse response_;

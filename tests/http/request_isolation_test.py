@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import socket
 import string
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -100,6 +101,24 @@ class RequestIsolationTest(ClusterTestCase):
         statuses = self.list_statuses("get", {"ids": [job_id, "xyz", *["abc"] * 100]})
         self.assertEqual(statuses, [200] + [503] * 101)
         self.assertLess(time.monotonic() - start_time, 60)
+
+    def test_generation_attempt_stops_when_its_client_closes_the_connection(self):
+        self.start_cluster(1, "--memory=256MiB")
+        body = {"version": self.call_api("GET", "/v1/cluster", 200)["version"], "seed": 1}
+        body |= {"board_size": 9, "min_walls": 0, "max_walls": 0, "max_cars": 99, "max_trucks": 99}
+        text = json.dumps(body | {"min_moves": 999, "target_moves": 999})
+        header = f"Authorization: Bearer {self.token}\r\nContent-Length: {len(text)}"
+        with socket.create_connection(("127.0.0.1", self.http_ports[0])) as connection:
+            connection.sendall(f"POST /v1/generate HTTP/1.1\r\n{header}\r\n\r\n{text}".encode())
+            connection.shutdown(socket.SHUT_WR)
+            with connection.makefile() as response:
+                self.assertRegex(response.read(), "(?s)^HTTP/1.1 503 .*client closed")
+
+    def test_bad_generation_request_gets_its_cause_from_a_node_without_memory_for_it(self):
+        self.start_cluster(1, "--memory=64MiB")
+        for text, cause in (("{", "not a JSON object"), ("{}", "seed must be")):
+            reply = self.call_api("POST", "/v1/generate", 400, text)
+            self.assertIn(cause, reply["error"]["message"])
 
     def test_public_path_and_long_json_text(self):
         self.start_cluster(1)
