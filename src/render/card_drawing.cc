@@ -157,8 +157,14 @@ class CardSide {
 }  // namespace
 
 std::string StyledCard::format_title() const {
-  if (card.puzzle.name.ends_with(fmt::format(" {}", number))) return card.puzzle.name;
-  return fmt::format("{}. {}", number, card.puzzle.name);
+  std::string name = card.puzzle.name;
+  // `generate` ends a name with the move count, which a card and its solution state themselves.
+  if (card.result && card.result->optimal_moves) {
+    const std::string suffix = fmt::format(", {} moves", *card.result->optimal_moves);
+    if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
+  }
+  if (name.ends_with(fmt::format(" {}", number))) return name;
+  return fmt::format("{}. {}", number, name);
 }
 
 std::vector<std::string> StyledCard::format_moves() const {

@@ -97,6 +97,14 @@ class BookletTest(CommandTest):
         self.assertIn("Cards · page 2", pages[1])
         self.assertEqual("".join(pages[2:]).count("Solved"), 6)
 
+    def test_title_does_not_repeat_the_move_count(self):
+        names = ("Box, card 1, 2 moves", "Box, 3 moves")
+        cards = [{"name": name, "metric": "step", "start": "A..", "goal": "..A"} for name in names]
+        self.render_booklet(self.write_file("pack.json", json.dumps(cards)))
+        lines = self.extract_text().split("\f")[0].splitlines()
+        self.assertIn("Box, card 1", lines)
+        self.assertIn("2. Box, 3 moves", lines)
+
     def read_pixels(self, page_number):
         """Returns a function from a point, in millimeters, to its color."""
         command = f"pdftoppm -r 254 -f {page_number} -l {page_number} b.pdf".split()
