@@ -48,7 +48,25 @@ they visit. The pack takes the hardest, and then for each target the easiest com
 | The walk of the lots, from Huarong Dao | 1 card. Every neighbor loses over 40 of 93 moves, and was never accepted. |
 | Acceptance by ratio, with S from 0 to 8 | 24 cards. On a 5×5 tray with 11 pieces, 21 had 5 to 12 moves: loose trays are large and easy, and took the work. |
 | Walks from a random filling of the goal, most with at most 0 or 1 absent pieces | That tray's cards have 11 to 110 moves, 12 of them at least 14, in 105 CPU seconds. Huarong Dao takes 78. |
-| Positions with `carry` or `push` count 12 times | `forklift.json` had not finished one attempt in 60 s. FORK |
+| Positions with `carry` or `push` count 12 times | `forklift.json` had not finished one attempt in 60 s. It now has 11 cards after 8 s. |
 
 **What is left.** That 5×5 tray has only 6 cards above 20 moves. The likely cause is that its components with one absent piece exceed
 2 million positions; a card needs its whole component for its ID.
+
+## What an independent test found
+
+A model that had written none of this tried 14 other boxes. Move counts, trays, shapes and exclusions were right.
+
+| fault | cause | change |
+| --- | --- | --- |
+| Daisy's cards had blockers in the yard, behind a gate that only the target passes. | A piece was added on any allowed cell. | It is added only on cells that are connected to its start in the design. Pennant then had 16 cards of 5 to 78 moves in 53 CPU seconds. |
+| A slow machine could print another tray pack, with status 0 (found by reading). | The minute without a new card could end a round whose rest changes the pack. | Each attempt of a round that has found a card restarts the minute. |
+| A node continued an attempt after its client had left. | The server did not watch a waiting connection. | It polls for `POLLRDHUP`. A wait for readability would fire at once on a TLS alert. |
+| `--from` without `--count` exited with 1, unlike 0.4.1. | Huarong Dao has 3 longer variants, and the default count is 10. | Only an explicit count is a request. |
+
+Not fixed:
+
+- Daisy needs 28 moves, but its best card had 11 after 35 CPU seconds: the full tray's component exceeds the limit of a card.
+- The client cannot cancel a request, so a paused node costs its timeout of 33 s once.
+- With 200 distinct pieces on 32×32 cells, an attempt had not ended after 12 s. The node peaked at 132 of 256 MiB, and stopped in 0.04 s.
+- A node with 128 MiB refuses every attempt, and one with 256 MiB runs one at a time, because each reserves 64 MiB.

@@ -97,6 +97,13 @@ class GenerateTest(CommandTest):
         variants = self.run_neroli("generate", "--from", design, *limits).stdout
         self.assertEqual(self.check_pack(variants)[0], [12] * 3)
 
+    def test_fewer_variants_than_the_default_count_are_no_error(self):
+        design = self.write_file(
+            "box.json", '{"start": ["aT", ".."], "goal": ["..", ".T"], "metric": "step"}'
+        )
+        variants = self.run_neroli("generate", "--from", design, "--max-seconds", 1, "--threads", 1)
+        self.assertIn(len(variants.stdout.splitlines()), range(1, 10))
+
     def test_lots_obey_the_box_and_exclude_an_earlier_pack(self):
         request = ("generate", "--walls", "1-2", "--cars", 7, "--trucks", 1, "--threads", 2)
         request += ("--moves", "14,3,9,9")

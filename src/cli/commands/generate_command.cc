@@ -41,10 +41,13 @@ Cards run_generator(GeneratorOptions settings, std::optional<seconds> duration,
   std::atomic<std::uint64_t> max_moves = 0;
   std::stop_source stop_source;
   settings.stop_token = stop_source.get_token();
+  settings.on_progress = [&] {
+    if (!duration) deadline = steady_clock::now() + kCardTimeout;
+  };
   settings.on_puzzle = [&](const GeneratedPuzzle& found) {
     found_count = std::min(found_count + 1, settings.puzzle_count);
     max_moves = std::max(max_moves.load(), found.optimal_moves);
-    if (!duration) deadline = steady_clock::now() + kCardTimeout;
+    settings.on_progress();
   };
   auto puzzles = std::async(std::launch::async, generate, std::cref(settings));
   while (puzzles.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
@@ -121,6 +124,8 @@ ExitStatus print_variants(const Options& options, const GeneratorOptions& settin
       run_generator(settings, options.generate.duration.value_or(kDefaultVariantDuration),
                     std::bind_front(generate_variants, design.puzzle));
   print_definitions(design, variants, "variant");
+  // A design can have few longer variants, so the default count is only a maximum.
+  if (options.generate.puzzle_count == 0 && !variants.empty()) return ExitStatus::kSuccess;
   return check_card_count(variants, settings, "longer variants",
                           "lower --count, or use --pieces for a graded pack");
 }

@@ -34,6 +34,9 @@ struct GeneratorOptions {
   std::stop_token stop_token = {};
   // Receives each new candidate for the result. Calls come from any thread, one at a time.
   std::function<void(const GeneratedPuzzle&)> on_puzzle = [](const GeneratedPuzzle&) {};
+  // Called likewise after each attempt of a round that has found a candidate. The pack depends on
+  // the rest of that round, so a timeout for lack of progress must not end it.
+  std::function<void()> on_progress = [] {};
 };
 
 // Both return a pack, ascending by move count and spread over the range. Each card has its own

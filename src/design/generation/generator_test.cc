@@ -93,6 +93,32 @@ TEST(TrayGeneratorTest, KeepsTheCardsOfAnInterruptedAttempt) {
   EXPECT_EQ(generate_tray_cards(design, options).size(), 2U);
 }
 
+TEST(TrayGeneratorTest, ReportsProgressUntilTheEndOfARoundWithANewCard) {
+  const Puzzle design = resolve_puzzle({.start = "Ta\n..", .goals = {"..\n.T"}}).puzzle;
+  std::size_t attempt_count = 0;
+  std::size_t progress_count = 0;
+  GeneratorOptions options{.on_progress = [&] { ++progress_count; }};
+  options.run_attempt = [&](std::size_t, const CardAttempt&, const std::stop_token&) {
+    ++attempt_count;
+    return Cards{{design, 1, 1}};
+  };
+  EXPECT_EQ(generate_tray_cards(design, options).size(), 1U);
+  EXPECT_GT(attempt_count, 1U);
+  EXPECT_EQ(progress_count, attempt_count);
+}
+
+TEST(TrayAttemptTest, NoPieceStartsBehindAGateThatItCannotPass) {
+  const ParsedPuzzle design =
+      resolve_puzzle({.start = "Taa\nb.c\n#-#\n...", .goals = {"...\n...\n...\n..T"}});
+  const Cards cards = run_attempt(TrayAttempt{design.puzzle, 1, 5000, 1'000'000}, {});
+  ASSERT_GT(cards.size(), 1U);
+  for (const GeneratedPuzzle& card : cards) {
+    for (const PieceView& view : list_pieces(card.puzzle)) {
+      EXPECT_TRUE(view.piece->label == "T" || view.piece->start_anchor < 6) << view.piece->label;
+    }
+  }
+}
+
 TEST(TrayAttemptTest, CardsOfRandomDesignsHaveTheirRulesAndTheStatedMoveCount) {
   std::size_t card_count = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

@@ -39,6 +39,31 @@ std::vector<bool> find_empty_floor(const Puzzle& puzzle) {
   return is_empty;
 }
 
+// Returns the allowed cells of `rules` that are connected to the starts of its pieces, or all if it
+// has no pieces. A yard behind a gate is allowed for every piece, but only some can get there.
+std::vector<bool> find_accessible_cells(const Puzzle& puzzle, const PieceClass& rules) {
+  if (rules.pieces.empty()) return rules.is_cell_allowed;
+  std::vector<bool> is_accessible(rules.is_cell_allowed.size());
+  std::vector<std::size_t> pending_cells;
+  for (const Piece& piece : rules.pieces) {
+    for (const CellIndex cell : get_covered_cells(puzzle, rules, piece.start_anchor))
+      pending_cells.push_back(cell);
+  }
+  const std::size_t column_count = puzzle.column_count;
+  while (!pending_cells.empty()) {
+    const std::size_t cell = pending_cells.back();
+    pending_cells.pop_back();
+    if (cell >= is_accessible.size() || is_accessible[cell] || !rules.is_cell_allowed[cell])
+      continue;
+    is_accessible[cell] = true;
+    pending_cells.push_back(cell + column_count);
+    if (cell >= column_count) pending_cells.push_back(cell - column_count);
+    if (cell % column_count > 0) pending_cells.push_back(cell - 1);
+    if ((cell + 1) % column_count > 0) pending_cells.push_back(cell + 1);
+  }
+  return is_accessible;
+}
+
 bool has_label(const PieceClass& piece_class, const std::string& label) {
   return std::ranges::count(piece_class.pieces, label, &Piece::label) > 0;
 }
@@ -128,9 +153,8 @@ bool PieceMutator::add_piece(Puzzle& puzzle, std::mt19937_64& random) const {
   std::vector<std::pair<const PieceClass*, CellIndex>> placements;
   for (const PieceClass& rules : templates_) {
     if (!is_available(puzzle, rules)) continue;
-    const auto is_free = [&](CellIndex cell) {
-      return is_empty[cell] && rules.is_cell_allowed[cell];
-    };
+    const std::vector<bool> is_accessible = find_accessible_cells(puzzle, rules);
+    const auto is_free = [&](CellIndex cell) { return is_empty[cell] && is_accessible[cell]; };
     for (CellIndex anchor = 0; anchor != is_empty.size(); ++anchor) {
       if (!is_empty[anchor]) continue;
       const auto cells = find_covered_cells(puzzle, rules, anchor);

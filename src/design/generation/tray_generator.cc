@@ -87,6 +87,7 @@ Cards generate_tray_cards(const Puzzle& design, const GeneratorOptions& options)
   std::set<std::uint64_t> known_ids = options.excluded_component_ids;
   std::set<std::uint64_t> reported_ids;
   std::uint64_t min_missing_moves = 0;  // A component with fewer moves is no progress.
+  bool has_round_progress = false;
   AttemptRound round;
   round.search_count = kTrayAttemptsPerRound;
   round.create_attempt = [&](std::size_t search_index, std::mt19937_64& random) {
@@ -97,8 +98,10 @@ Cards generate_tray_cards(const Puzzle& design, const GeneratorOptions& options)
       if (card.optimal_moves >= min_missing_moves && !known_ids.contains(card.component_id) &&
           reported_ids.insert(card.component_id).second) {
         options.on_puzzle(card);
+        has_round_progress = true;
       }
     }
+    if (has_round_progress) options.on_progress();
     return true;
   };
   Cards pack;
@@ -106,6 +109,7 @@ Cards generate_tray_cards(const Puzzle& design, const GeneratorOptions& options)
        ++round.round_index) {
     const std::multiset<std::uint64_t> missing_counts = list_missing_move_counts(pack, options);
     min_missing_moves = missing_counts.empty() ? options.min_moves : *missing_counts.begin();
+    has_round_progress = false;
     for (Cards& cards : run_attempt_round(round, options)) {
       for (GeneratedPuzzle& card : cards) {
         if (known_ids.insert(card.component_id).second)
