@@ -19,6 +19,12 @@ TRAY = {
     "goal": "....\n....\n...T\n",
     "thin_walls": "R...\n....\n....\n",
 }
+# Its pack takes a quarter of the time.
+SMALL_TRAY = TRAY | {
+    "start": "Taa\nb.c\n#.-\n",
+    "goal": "...\n...\n..T\n",
+    "thin_walls": "R..\n...\n...\n",
+}
 
 
 def list_shapes(start):
@@ -148,7 +154,8 @@ class GenerateTest(CommandTest):
 
     def test_cluster_prints_the_same_packs_although_a_node_is_killed(self):
         config = self.start_cluster("main", 3)
-        tray = ("generate", "--pieces", self.write_file("box.json", json.dumps(TRAY)), "--count", 4)
+        box = self.write_file("box.json", json.dumps(SMALL_TRAY))
+        tray = ("generate", "--pieces", box, "--count", 4)
         lots = ("generate", "--walls", "0-2", "--count", 200, "--max-moves", 12, "--seed", 7)
         expected_tray, expected_lots = (
             self.run_neroli(*request, "--threads", 2).stdout for request in (tray, lots)
