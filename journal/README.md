@@ -13,7 +13,9 @@ describes the current release.
 | [Matrix choice](matrix-choice.md) | When does a search convert to bit matrices? |
 | [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
 | [Matrix bands](matrix-bands.md), [matrix density](matrix-density.md) | How do bit matrices hold trillions of positions, and why are they not faster? |
-| [Rule table](rule-table.md) | Where is a move defined? |
+| [Matrix sides](matrix-sides.md), [table spill](table-spill.md) | Which side does a band store, and where do tables go when memory is short? |
+| [Rule table](rule-table.md), [rule keys](rule-keys.md), [rule speed](rule-speed.md) | Where is a move defined, and what do thin walls, stops and groups cost? |
+| [Goal depth](goal-depth.md) | Must the last depth of a solution be expanded? |
 | [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
 | [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |
 | [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
@@ -28,12 +30,14 @@ describes the current release.
 | --- | --- |
 | [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
+| [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
+| [Job bursts](job-bursts.md) | Why were a hundred jobs slow on 600 machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Search phases](search-phases.md) | How does one engine run several kinds of search? |
 | [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
-| [Step life](step-life.md) | How will steps overlap, free their input and survive a failure? |
+| [Step life](step-life.md), [open steps](open-steps.md) | How do steps overlap, free their input and survive a failure? |
 | [Step memory](step-memory.md), [idle threads](idle-threads.md) | Where do the memory and the time of a large search go? |
 | [Admission queue](admission-queue.md) | Which phase of which job runs next? |
 | [Slowdown against 0.4.0](slowdown-against-0.4.0.md) | What did the fixes of 0.4.1 cost, and what came back? |
@@ -46,13 +50,14 @@ describes the current release.
 | --- | --- |
 | [Bounded search](bounded-search.md) | When does a job leave the exhaustive search? |
 | [Additive tables](additive-tables.md), [anonymous cells](anonymous-cells.md), [lane intervals](lane-intervals.md) | Which lower bounds suit tiles, trays and lots? |
+| [Table floors](table-floors.md) | How far can the bound of a deep tray be raised? |
 | [Beam search](beam-search.md) | How is a good solution found without a proof? |
 
 ## Failures
 
 | entry | question |
 | --- | --- |
-| [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md) | What is saved during a search, and at what cost? |
+| [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md), [checkpoint bytes](checkpoint-bytes.md) | What is saved during a search, and at what cost? |
 | [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
 | [Recovery policy](recovery-policy.md) | Does a job run, move, wait or fail? |
 | [Peer health](peer-health.md) | When is a silent node dead? |
@@ -70,6 +75,7 @@ describes the current release.
 | [Reference solver](reference-solver.md) | What are results compared with? |
 | [Simulation](simulation.md), [checking the catch-up](checking-catch-up.md) | Which bugs do the simulator and the models find? |
 | [Promise check](promise-check.md), [on separate machines](separate-machines-check.md) | Do real processes keep the guarantees? |
+| [Cuts and lookaheads](cut-and-lookahead-check.md), [analyses and rule keys](design-check.md) | What did faults and a second solver that were aimed at them find? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
 | [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
 
@@ -78,7 +84,7 @@ describes the current release.
 | entry | question |
 | --- | --- |
 | [Ambiguous input](ambiguous-input.md), [outer lines of a grid](outer-lines-of-a-grid.md) | What if a file has two readings? |
-| [Generation](generation.md), [analysis](analysis.md), [booklet](booklet.md) | How are packs made, checked and printed? |
+| [Generation](generation.md), [box packs](box-packs.md), [analysis](analysis.md), [booklet](booklet.md), [printer's booklet](printer-booklet.md) | How are packs made, checked and printed? |
 | [Forecast](forecast.md) | How large is a puzzle, and how long will it take? |
 | [Command line](command-line.md) | How does `solve` start a cluster, submit a pack and retry? |
 | [Finding jobs](finding-jobs.md) | How is a list selected from a million jobs? |
