@@ -65,7 +65,7 @@ ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t 
     std::size_t puzzle_bytes = index.get_puzzle_size(id);
     std::size_t other_bytes = index.get_record_size(id) - puzzle_bytes;
     std::size_t move_count = index.get_move_count(id);
-    if (index.get_version(id).state < RecordState::kComplete) {
+    if (!is_final_state(index.get_version(id).state)) {
       const JobId solution_id = compute_solution_record_id(id);
       // Its copy of the puzzle is read, but not decoded.
       puzzle_bytes += index.get_puzzle_size(solution_id) / 2;
@@ -288,7 +288,7 @@ void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
     for (const Record& record : result.records) {
       if (!record || (record->summary.is_solution_record && !solution_ids.contains(record->id)))
         continue;
-      if (record->version.state < RecordState::kComplete)
+      if (!is_final_state(record->version.state))
         solution_ids.insert(compute_solution_record_id(record->id));
       exported.records.push_back(
           format_exported_record(*reset_provenance(record, /*is_imported=*/false)));

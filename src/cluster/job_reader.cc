@@ -60,7 +60,7 @@ void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallbac
   for (const JobId& id : ids) reads.push_back({id, nullptr});
   for (const JobId& id : ids) {
     // A committed result must stay readable without a majority.
-    if (context_.replica.get_stored_version(id).state >= RecordState::kComplete) continue;
+    if (is_final_state(context_.replica.get_stored_version(id).state)) continue;
     reads.push_back(create_solution_read(id));
   }
   replicator_.commit_proposals(

@@ -62,9 +62,9 @@ wire::ImportCheck create_import_check(const std::vector<Record>& new_records,
   std::map<JobId, Record> records_by_id = index_records(stored_records);
   wire::ImportCheck check;
   for (const Record& record : new_records) {
-    if (record->version.state < RecordState::kComplete) continue;
+    if (!is_result_state(record->version.state)) continue;
     const Record& job = records_by_id[get_owning_job_id(*record)];
-    if (!job || job->version.state >= RecordState::kComplete) continue;
+    if (!job || is_final_state(job->version.state)) continue;
     if (record->summary.is_solution_record) {
       check_imported_solution(*record, *job);
     } else {
@@ -123,8 +123,7 @@ class ReplicatedJobService final : public JobService {
   [[nodiscard]] bool has_committed_result(const std::string& job_id) const override {
     const JobId id = parse_job_id(job_id).value_or(JobId{});
     const RecordVersion version = replica_.get_stored_version(id);
-    return version.state >= RecordState::kComplete &&
-           replica_.get_index().is_committed(id, version);
+    return is_final_state(version.state) && replica_.get_index().is_committed(id, version);
   }
 
   void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) override {
@@ -160,7 +159,7 @@ class ReplicatedJobService final : public JobService {
     const bool was_healthy = is_healthy();
     std::ranges::copy_if(ids, std::back_inserter(ids_to_read), [&](const JobId& id) {
       const RecordState state = replica_.get_stored_version(id).state;
-      return state == RecordState::kAbsent || (!was_healthy && state < RecordState::kComplete);
+      return state == RecordState::kAbsent || (!was_healthy && !is_final_state(state));
     });
     if (ids_to_read.empty()) return wait();
     replicator_.read_records(ids_to_read,
@@ -190,8 +189,7 @@ class ReplicatedJobService final : public JobService {
     // Each element is read and copied, and records can be large.
     std::set<JobId> unique_ids;
     std::erase_if(ids, [&](const JobId& id) {
-      return replica_.get_stored_version(id).state > RecordState::kSubmitted ||
-             !unique_ids.insert(id).second;
+      return is_ended_state(replica_.get_stored_version(id).state) || !unique_ids.insert(id).second;
     });
     replicator_.read_records(
         ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
@@ -227,7 +225,7 @@ class ReplicatedJobService final : public JobService {
       }
       ++job_count;
       if (record->version.state == RecordState::kComplete &&
-          replica_.get_stored_version(record->id).state < RecordState::kComplete) {
+          !is_final_state(replica_.get_stored_version(record->id).state)) {
         reads.push_back(create_solution_read(record->id));
       }
     }

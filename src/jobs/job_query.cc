@@ -54,7 +54,7 @@ bool includes_job(const JobQuery& query, const ListedJob& job) {
          job.submitted_at_us >= query.min_submitted_at_us &&
          job.submitted_at_us <= query.max_submitted_at_us && !job.is_solution_record &&
          job.state != RecordState::kAbsent &&
-         (!query.snapshot || job.state >= RecordState::kComplete || is_in_snapshot(query, job));
+         (!query.snapshot || is_result_state(job.state) || is_in_snapshot(query, job));
 }
 
 }  // namespace

@@ -82,8 +82,7 @@ Record attach_bytes(StoredRecord metadata, std::string&& bytes) {
 }
 
 bool has_searched_result(const RecordVersion& version) {
-  return version.state >= RecordState::kComplete &&
-         (version.generation & kSearchedGenerationBit) != 0;
+  return is_result_state(version.state) && (version.generation & kSearchedGenerationBit) != 0;
 }
 
 // Returns `record` after `edit_move` has changed each move of its solution.
@@ -112,7 +111,7 @@ StoredRecord decode_metadata(const std::string& bytes) {
   if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
   // Only a claim record has the state kAbsent, and its generation is a term.
   if ((fields.state() == 0 && fields.generation() == 0) ||
-      fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {
+      fields.state() > static_cast<std::uint32_t>(kHighestRecordState)) {
     throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
   }
   if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
@@ -335,8 +334,7 @@ JobId compute_solution_record_id(const JobId& job_id) {
 
 std::optional<std::vector<Move>> find_proven_solution(const StoredRecord& job,
                                                       const Record& solution) {
-  if (job.version.state >= RecordState::kComplete ||
-      get_version(solution).state != RecordState::kComplete) {
+  if (is_final_state(job.version.state) || get_version(solution).state != RecordState::kComplete) {
     return std::nullopt;
   }
   const stored::JobRecord job_fields = parse_fields(job);

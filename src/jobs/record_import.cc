@@ -46,7 +46,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
           decode_options(fields) == decode_options(stored_fields) &&
           fields.solved_job_id() == stored_fields.solved_job_id(),
       "puzzle or options");
-  if (stored->version.state == RecordState::kComplete && state >= RecordState::kComplete) {
+  if (stored->version.state == RecordState::kComplete && is_result_state(state)) {
     require_agreement(state == RecordState::kComplete &&
                           have_equal_results(fields.outcome(), stored_fields.outcome()),
                       fields.solved_job_id().empty() ? "result" : "proven solution");
@@ -54,7 +54,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   if (state <= stored->version.state) return nullptr;
   if (stored->version.state == RecordState::kSubmitted) {
     // The job's search can report a solution or a result at any time.
-    if (state >= RecordState::kComplete) {
+    if (is_result_state(state)) {
       throw InputError(fmt::format(
           "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
           "import",

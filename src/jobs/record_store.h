@@ -23,6 +23,16 @@ enum class RecordState : std::uint8_t {
   kComplete = 4,
   kQuarantined = 5,  // Two searches returned different results.
 };
+inline constexpr RecordState kHighestRecordState = RecordState::kQuarantined;
+
+// No driver searches a job in such a state.
+constexpr bool is_ended_state(RecordState state) { return state > RecordState::kSubmitted; }
+// A late search changes nothing that clients see of such a job, and its solution record is ignored.
+constexpr bool is_final_state(RecordState state) { return state >= RecordState::kComplete; }
+// A record in such a state holds an outcome.
+constexpr bool is_result_state(RecordState state) {
+  return state == RecordState::kComplete || state == RecordState::kQuarantined;
+}
 
 // Totally orders the records of one job; merging takes the maximum.
 struct RecordVersion {

@@ -125,7 +125,7 @@ void validate_metadata(const StoredRecord& record) {
                     "submitted_at is outside the years 1970 to 2262");
   require_condition(std::isfinite(fields.elapsed_seconds()) && fields.elapsed_seconds() >= 0,
                     "elapsed_seconds is not a non-negative number");
-  require_condition(fields.has_outcome() == (record.version.state >= RecordState::kComplete),
+  require_condition(fields.has_outcome() == is_result_state(record.version.state),
                     "a result must be present if and only if a search has completed");
   require_condition(fields.reused_job_id().empty() ||
                         (fields.has_outcome() && fields.reused_job_id().size() == sizeof(JobId)),

@@ -38,7 +38,7 @@ Fields create_complete_fields() {
 void expect_refusal(const std::function<void(Fields&)>& change_fields, const std::string& cause,
                     RecordState state = RecordState::kComplete) {
   Fields fields = create_complete_fields();
-  if (state < RecordState::kComplete) fields.clear_outcome();
+  if (!is_result_state(state)) fields.clear_outcome();
   EXPECT_NO_THROW(validate_record(*encode_record(fields, state)));
   change_fields(fields);
   EXPECT_THAT([&] { validate_record(*encode_record(fields, state)); }, throws_input_error(cause));

@@ -28,7 +28,7 @@ struct TrackedJob {
     reported_state = state;
     report_time = time;
   }
-  [[nodiscard]] bool has_ended() const { return reported_state > RecordState::kSubmitted; }
+  [[nodiscard]] bool has_ended() const { return is_ended_state(reported_state); }
 };
 
 // What the replies before a request have shown.

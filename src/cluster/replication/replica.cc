@@ -187,15 +187,15 @@ void Replica::set_synced_state(ReplicaState state) {
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
-  return get_stored_version(id).state > RecordState::kSubmitted ||
-         unsynced_ended_ids_.contains(id) || dropped_ended_ids_.contains(id);
+  return is_ended_state(get_stored_version(id).state) || unsynced_ended_ids_.contains(id) ||
+         dropped_ended_ids_.contains(id);
 }
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
   for (const Record& record : records) {
     queued_bytes_ += record->bytes.size() + sizeof(StoredRecord);
     if (record->version > get_stored_version(record->id)) {
-      if (record->version.state > RecordState::kSubmitted) unsynced_ended_ids_.insert(record->id);
+      if (is_ended_state(record->version.state)) unsynced_ended_ids_.insert(record->id);
       listener_.on_record_received(record);
     }
   }
@@ -236,7 +236,7 @@ void Replica::start_write() {
         const bool was_writable = is_writable();
         rows ? finish_write(*update, *rows) : handle_failed_write(received);
         for (const Record& record : received) {
-          if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);
+          if (is_ended_state(record->version.state)) listener_.on_job_ended(record->id);
         }
         if (is_writable() != was_writable) listener_.on_readiness_changed();
         is_writing_ = false;
@@ -250,7 +250,7 @@ void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRe
   corrupt_ids_.clear();
   for (const StoredRecord& row : rows) {
     index_.insert_record(row);
-    if (row.version.state <= RecordState::kSubmitted) continue;  // A claim record is kAbsent.
+    if (!is_ended_state(row.version.state)) continue;
     unsynced_ended_ids_.erase(row.id);
     dropped_ended_ids_.erase(row.id);
   }
@@ -264,7 +264,7 @@ void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRe
 void Replica::handle_failed_write(const std::vector<Record>& records) {
   for (const Record& record : records) {
     // The listener holds the record of an unfinished job anyway, and acts on the driver it names.
-    if (record->version.state > RecordState::kSubmitted) {
+    if (is_ended_state(record->version.state)) {
       unwritten_ended_bytes_ += record->bytes.size() + sizeof(StoredRecord);
       if (unwritten_ended_bytes_ > kMaxUnwrittenEndedBytes) {
         dropped_ended_ids_.insert(unsynced_ended_ids_.extract(record->id));

@@ -79,9 +79,9 @@ void Replicator::write_records(const std::vector<Record>& records, Duration max_
 // A committed result needs no round, unless the proposal is another result to compare it with.
 bool Replicator::is_final(const Proposal& proposal) const {
   const RecordVersion stored = context_.replica.get_stored_version(proposal.id);
-  return !proposal.needs_round && stored.state >= RecordState::kComplete &&
+  return !proposal.needs_round && is_final_state(stored.state) &&
          context_.replica.get_index().is_committed(proposal.id, stored) &&
-         get_version(proposal.record).state < RecordState::kComplete;
+         !is_final_state(get_version(proposal.record).state);
 }
 
 void Replicator::answer_locally(std::vector<Item> items) {

@@ -237,8 +237,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
     const auto* assignment = assignments_.find_assignment(id);
     batch->proposals.push_back({id, assignment != nullptr ? assignment->record : nullptr});
     // An ended record that has arrived here but is synced nowhere yet would read as absent.
-    if (assignment != nullptr ||
-        context_.replica.get_stored_version(id).state > RecordState::kSubmitted ||
+    if (assignment != nullptr || is_ended_state(context_.replica.get_stored_version(id).state) ||
         !new_ids.insert(id).second) {
       continue;
     }
@@ -298,7 +297,7 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
   for (Proposal& proposal : batch.proposals) {
     if (!proposal.record) proposal.record = records_by_id[proposal.id];
     if (!created_ids.contains(proposal.id) &&
-        context_.replica.get_stored_version(proposal.id).state < RecordState::kComplete) {
+        !is_final_state(context_.replica.get_stored_version(proposal.id).state)) {
       solution_reads.push_back(create_solution_read(proposal.id));
     }
   }
