@@ -10,10 +10,11 @@
 
 namespace neroli::cli {
 
-// The values of --threads and --memory, per node. 0 selects the default of NodeOptions.
+// The values of --threads, --memory and --disk, per node. 0 selects the default of NodeOptions.
 struct NodeResources {
   std::size_t thread_count = 0;
   std::uint64_t memory_limit_bytes = 0;
+  std::uint64_t disk_limit_bytes = 0;
 };
 
 inline NodeOptions create_node_options(const ClusterConfig& config, NodeId node_id,
@@ -25,6 +26,7 @@ inline NodeOptions create_node_options(const ClusterConfig& config, NodeId node_
   options.data_directory = data_directory;
   options.thread_count = resources.thread_count;
   options.memory_limit_bytes = resources.memory_limit_bytes;
+  options.disk_limit_bytes = resources.disk_limit_bytes;
   return options;
 }
 
@@ -35,6 +37,9 @@ inline void append_resource_arguments(const NodeResources& resources,
   }
   if (resources.memory_limit_bytes != 0) {
     arguments.push_back("--memory=" + std::to_string(resources.memory_limit_bytes));
+  }
+  if (resources.disk_limit_bytes != 0) {
+    arguments.push_back("--disk=" + std::to_string(resources.disk_limit_bytes));
   }
 }
 

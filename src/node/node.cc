@@ -23,6 +23,8 @@ constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
 // A node whose store takes longer to open starts its protocols meanwhile: empty nodes would take a
 // silent one for absent, and found a cluster. One whose store fails at once never joins.
 constexpr Duration kMaxBlockingOpenDuration = std::chrono::milliseconds(500);
+// Other programs can change the free space while the node writes nothing.
+constexpr Duration kDiskMeasurementInterval = std::chrono::seconds(5);
 
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
@@ -76,8 +78,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   environment_.memory_accountant = create_memory_accountant(
       options_.memory_limit_bytes, options_.thread_count, options_.config.nodes.size());
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
-  file_system_ = create_posix_file_system(data_directory_.get_position_directory(),
-                                          {environment_.memory_accountant});
+  PosixFileSystemOptions file_options{environment_.memory_accountant};
+  if (options_.disk_limit_bytes != 0) file_options.max_bytes = options_.disk_limit_bytes;
+  file_system_ = create_posix_file_system(data_directory_.get_position_directory(), file_options);
   if (options_.worker_address) {
     environment_.worker_address = format_network_address(*options_.worker_address);
   } else {
@@ -139,6 +142,13 @@ void Node::open_record_store() {
     store_open_result_.get();
 }
 
+void Node::schedule_disk_measurement() {
+  disk_timer_ = clock_->start_timer(kDiskMeasurementInterval, [this] {
+    file_executor_.submit_work([this] { file_system_->get_free_bytes(); },
+                               [this] { schedule_disk_measurement(); });
+  });
+}
+
 void Node::hand_over_searches(std::function<void()> completion) {
   worker_service_ ? worker_service_->hand_over_searches(std::move(completion))
                   : job_service_->hand_over_searches(std::move(completion));
@@ -171,6 +181,7 @@ void Node::start_protocols() {
         validate_record, [this] { return is_opening_store(); });
   }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
+  schedule_disk_measurement();
   if (!store_open_result_.valid()) return;
   while (store_open_result_.wait_for(Duration::zero()) != std::future_status::ready) {
     if (io_context_.run_one() == 0) break;

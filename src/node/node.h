@@ -46,6 +46,7 @@ class Node {
   [[nodiscard]] const SearchMetrics& get_search_metrics() const {
     return environment_.search_metrics;
   }
+  [[nodiscard]] DiskUsage get_disk_usage() const { return file_system_->get_usage(); }
   [[nodiscard]] JobService& get_job_service() const { return *job_service_; }
   [[nodiscard]] const NetworkCounters& get_network_counters() const {
     return network_->get_counters();
@@ -53,6 +54,7 @@ class Node {
 
  private:
   void open_record_store();
+  void schedule_disk_measurement();
 
   boost::asio::io_context& io_context_;
   NodeOptions options_;
@@ -72,6 +74,7 @@ class Node {
   std::unique_ptr<JobService> job_service_;  // Null on a worker.
   std::unique_ptr<MemberService> worker_service_;
   std::unique_ptr<MemoryMonitor> memory_monitor_;
+  std::unique_ptr<Timer> disk_timer_;
 };
 
 }  // namespace neroli

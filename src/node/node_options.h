@@ -15,6 +15,7 @@ namespace neroli {
 inline constexpr std::chrono::seconds kMaxHandoverDuration{60};
 
 inline constexpr std::size_t kMaxThreadCount = 1024;
+inline constexpr std::uint64_t kMinDiskLimitBytes = std::uint64_t{1} << 20;
 
 struct NodeOptions {
   ClusterConfig config;
@@ -31,6 +32,8 @@ struct NodeOptions {
   // have this node's peer host: of all cores, and of three quarters of the memory.
   std::size_t thread_count = 0;
   std::uint64_t memory_limit_bytes = 0;
+  std::uint64_t disk_limit_bytes =
+      0;  // Of the position files. With 0, only the volume limits them.
   // Listening TCP sockets that the node takes over instead of binding its configured addresses.
   std::optional<int> peer_listener_descriptor;
   std::optional<int> http_listener_descriptor;

@@ -108,6 +108,18 @@ void write_search_metrics(const SearchMetrics& metrics, TimePoint now, MetricsWr
                       metrics.straggler_count);
 }
 
+void write_disk_metrics(const DiskUsage& usage, MetricsWriter& writer) {
+  writer.write_metric("neroli_disk_used_bytes", "The size of the position files.",
+                      usage.used_bytes);
+  writer.write_metric("neroli_disk_capacity_bytes",
+                      "The most that they can take, by --disk and the free space.",
+                      usage.capacity_bytes);
+  writer.write_metric("neroli_disk_read_bytes_total", "Bytes read from position files.",
+                      usage.read_bytes);
+  writer.write_metric("neroli_disk_written_bytes_total", "Bytes written to position files.",
+                      usage.written_bytes);
+}
+
 void write_network_metrics(const NetworkCounters& counters, MetricsWriter& writer) {
   writer.write_metric("neroli_peer_connections", "Open connections to other nodes.",
                       counters.connected_peer_count);
@@ -205,6 +217,7 @@ HttpResponse create_metrics_response(const Node& node, const HttpServer& http_se
   writer.write_metric("neroli_reserved_memory_bytes",
                       "Memory that searches and requests have reserved.",
                       node.get_memory_accountant().get_reserved_bytes());
+  write_disk_metrics(node.get_disk_usage(), writer);
   write_network_metrics(node.get_network_counters(), writer);
   write_http_metrics(http_server, writer);
   write_process_metrics(node.get_options(), writer);

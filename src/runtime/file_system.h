@@ -24,6 +24,19 @@ class File {
   virtual void release_cache() = 0;
 };
 
+// What one node's position files take, and may take.
+struct DiskUsage {
+  // Of a volume that reports no size. The capacities of 65,535 machines add up without overflow.
+  static constexpr std::uint64_t kMaxCapacityBytes = std::uint64_t{1} << 48;
+
+  std::uint64_t used_bytes = 0;
+  // `used_bytes` plus the free bytes, at the last call of get_free_bytes or append.
+  std::uint64_t capacity_bytes = kMaxCapacityBytes;
+  // Totals since the start of the process.
+  std::uint64_t read_bytes = 0;
+  std::uint64_t written_bytes = 0;
+};
+
 // One flat directory of position files. After a power loss, the part of a file that was not
 // synced can be absent, truncated or corrupt. Thread-safe and blocking. Every method of both
 // classes can throw StorageError or DiskFullError.
@@ -40,6 +53,8 @@ class FileSystem {
   virtual std::vector<std::string> list_files() = 0;
   // Returns how much the files may still grow.
   virtual std::uint64_t get_free_bytes() = 0;
+  // It does not block.
+  [[nodiscard]] virtual DiskUsage get_usage() const { return {}; }
   // Returns a number that identifies the oldest file operation in progress on any thread, or 0 if
   // there is none. It does not block.
   [[nodiscard]] virtual std::uint64_t get_oldest_operation_id() const { return 0; }

@@ -95,6 +95,10 @@ void FileDescriptor::sync_file() const {
   if (::fsync(descriptor_.get()) != 0) throw_storage_error("sync", path_, errno);
 }
 
+void FileDescriptor::sync_volume() const {
+  if (::syncfs(descriptor_.get()) != 0) throw_storage_error("sync the volume of", path_, errno);
+}
+
 void FileDescriptor::release_cache() const {
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
 }

@@ -26,6 +26,8 @@ class FileDescriptor {
   // Returns a path in /proc that reaches the file even after its deletion.
   [[nodiscard]] std::filesystem::path get_descriptor_path() const;
   void sync_file() const;
+  // Commits the whole file system that holds the file.
+  void sync_volume() const;
   // Only speed depends on it, so it ignores errors.
   void release_cache() const;
   // Takes an exclusive lock that ends with this object or the process. Returns false if it is held.

@@ -3,9 +3,11 @@
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <stop_token>
 #include <thread>
+#include <utility>
 
 namespace neroli {
 
@@ -13,8 +15,8 @@ namespace neroli {
 // destructor waits for all of them. Thread-safe.
 class FileRemover {
  public:
-  // Precondition: no later file gets the same `path`.
-  void remove_file(std::filesystem::path path);
+  // Holds `owned_object` until the file is unlinked. Precondition: no later file gets that `path`.
+  void remove_file(std::filesystem::path path, std::shared_ptr<void> owned_object);
   void wait_until_idle();
 
  private:
@@ -22,7 +24,8 @@ class FileRemover {
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  std::deque<std::filesystem::path> paths_;  // The first is being removed.
+  // The first is being removed.
+  std::deque<std::pair<std::filesystem::path, std::shared_ptr<void>>> paths_;
   std::jthread thread_{[this](const std::stop_token& stop_token) { run_removals(stop_token); }};
 };
 

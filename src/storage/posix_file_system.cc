@@ -12,6 +12,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <tuple>
 
 #include "base/errors.h"
 #include "storage/descriptor_cache.h"
@@ -25,6 +26,12 @@ namespace {
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr std::size_t kMaxDescriptorCount = 64;
 constexpr std::uint64_t kMaxDefaultFreeBytes = std::uint64_t{256} << 20;
+
+// Returns 0 after an error.
+std::uint64_t get_file_system_type(const std::filesystem::path& path) {
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) == 0 ? static_cast<std::uint32_t>(status.f_type) : 0;
+}
 
 // The operations in progress. Thread-safe.
 class OperationTracker {
@@ -59,6 +66,32 @@ class OperationTracker {
   std::uint64_t last_id_ = 0;
 };
 
+// One file's part of the used bytes of its directory. Thread-safe.
+class SpaceCharge {
+ public:
+  SpaceCharge(std::atomic<std::uint64_t>& used_bytes, std::uint64_t byte_count)
+      : used_bytes_(used_bytes), byte_count_(byte_count) {
+    used_bytes_ += byte_count;
+  }
+  SpaceCharge(const SpaceCharge&) = delete;
+  SpaceCharge& operator=(const SpaceCharge&) = delete;
+  ~SpaceCharge() { used_bytes_ -= byte_count_; }
+
+  // Returns false, and adds nothing, if the used bytes would exceed `max_used_bytes`.
+  [[nodiscard]] bool try_add_bytes(std::uint64_t byte_count, std::uint64_t max_used_bytes) {
+    std::uint64_t used_bytes = used_bytes_;
+    do {
+      if (used_bytes + byte_count > max_used_bytes) return false;
+    } while (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes + byte_count));
+    byte_count_ += byte_count;
+    return true;
+  }
+
+ private:
+  std::atomic<std::uint64_t>& used_bytes_;
+  std::atomic<std::uint64_t> byte_count_;
+};
+
 // What the files of one directory share. They can outlive their FileSystem.
 struct Volume {
   Volume(const std::filesystem::path& directory, PosixFileSystemOptions options)
@@ -66,34 +99,64 @@ struct Volume {
         options(std::move(options)),
         is_in_memory(is_memory_backed(directory)) {}
 
-  [[nodiscard]] std::uint64_t get_free_bytes() {
+  [[nodiscard]] std::uint64_t get_max_bytes() const {
+    return std::min(options.max_bytes.value_or(UINT64_MAX), DiskUsage::kMaxCapacityBytes);
+  }
+
+  // Disregards options.max_bytes.
+  [[nodiscard]] std::uint64_t measure_available_bytes() {
     const OperationTracker::Scope operation(operations);
-    const std::uint64_t max_bytes =
+    std::uint64_t byte_count =
         is_in_memory ? options.memory_accountant.get_available_bytes(MemoryClass::kEvictable)
-                     : ~std::uint64_t{0};
+                     : UINT64_MAX;
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(directory, error);
     // Some network file systems report no size.
-    if (error || space.capacity == 0) return max_bytes;
-    const std::uint64_t min_free_bytes =
-        options.min_free_bytes.value_or(std::min(space.capacity / 16, kMaxDefaultFreeBytes));
-    return std::min(max_bytes, space.available - std::min(space.available, min_free_bytes));
+    if (!error && space.capacity > 0) {
+      const std::uint64_t min_free_bytes =
+          options.min_free_bytes.value_or(std::min(space.capacity / 16, kMaxDefaultFreeBytes));
+      byte_count =
+          std::min(byte_count, space.available - std::min(space.available, min_free_bytes));
+    }
+    capacity_bytes = std::min(used_bytes + std::min(byte_count, get_max_bytes()), get_max_bytes());
+    return byte_count;
   }
 
-  // Throws DiskFullError unless a file may grow by `byte_count`.
-  void require_space(std::uint64_t byte_count) {
-    if (byte_count <= get_free_bytes()) return;
+  [[nodiscard]] std::uint64_t get_free_bytes() {
+    const std::uint64_t max_bytes = get_max_bytes();
+    return std::min(measure_available_bytes(), max_bytes - std::min(max_bytes, used_bytes.load()));
+  }
+
+  // Adds `byte_count` to `charge`, or throws DiskFullError.
+  void reserve_space(SpaceCharge& charge, std::uint64_t byte_count) {
+    if (byte_count <= get_free_bytes() && charge.try_add_bytes(byte_count, get_max_bytes())) return;
+    wait_for_removals();
+    if (byte_count > measure_available_bytes()) {
+      throw DiskFullError(
+          fmt::format("cannot write to {}: {}", directory.string(),
+                      is_in_memory ? "it is memory-backed, and full or at the limit of --memory"
+                                   : "the disk is full, apart from the job store's reserve"));
+    }
+    if (charge.try_add_bytes(byte_count, get_max_bytes())) return;
+    throw DiskFullError(fmt::format("cannot write to {}: the disk is full at the {} MiB of --disk",
+                                    directory.string(), get_max_bytes() >> 20));
+  }
+
+  void wait_for_removals() {
+    const OperationTracker::Scope operation(operations);
     remover.wait_until_idle();
-    if (byte_count <= get_free_bytes()) return;
-    throw DiskFullError(
-        fmt::format("cannot write to {}: {}", directory.string(),
-                    is_in_memory ? "it is memory-backed, and full or at the limit of --memory"
-                                 : "the disk is full, apart from the job store's reserve"));
+    // btrfs reports the space of an unlinked file only after its next commit, up to 30 s later.
+    if (get_file_system_type(directory) == BTRFS_SUPER_MAGIC)
+      FileDescriptor(directory, O_RDONLY | O_DIRECTORY).sync_volume();
   }
 
   std::filesystem::path directory;
   PosixFileSystemOptions options;
   bool is_in_memory;
+  std::atomic<std::uint64_t> used_bytes = 0;  // Includes the bytes of failed appends.
+  std::atomic<std::uint64_t> capacity_bytes = 0;
+  std::atomic<std::uint64_t> read_bytes = 0;
+  std::atomic<std::uint64_t> written_bytes = 0;
   OperationTracker operations;
   DescriptorCache descriptors{kMaxDescriptorCount};
   FileRemover remover;
@@ -101,8 +164,10 @@ struct Volume {
 
 class PosixFile final : public File {
  public:
-  PosixFile(std::shared_ptr<Volume> volume, std::string name, int flags)
+  PosixFile(std::shared_ptr<Volume> volume, std::string name, int flags,
+            std::shared_ptr<SpaceCharge> charge)
       : volume_(std::move(volume)),
+        charge_(std::move(charge)),
         name_(std::move(name)),
         size_(get_descriptor(flags)->get_size()),
         reservation_(volume_->options.memory_accountant.charge_bytes(get_memory_size())) {}
@@ -112,23 +177,26 @@ class PosixFile final : public File {
   ~PosixFile() override {
     volume_->descriptors.close_descriptor(this);
     if (name_.starts_with(kTemporaryPrefix))
-      volume_->remover.remove_file(volume_->directory / name_);
+      volume_->remover.remove_file(volume_->directory / name_, std::move(charge_));
   }
 
   std::uint64_t append_bytes(std::string_view bytes) override {
-    volume_->require_space(bytes.size());
+    volume_->reserve_space(*charge_, bytes.size());
     const OperationTracker::Scope operation(volume_->operations);
     const std::lock_guard lock(append_mutex_);
     const std::uint64_t offset = size_;
     get_descriptor()->write_bytes(offset, bytes);
     size_ = offset + bytes.size();
+    volume_->written_bytes += bytes.size();
     reservation_.set_byte_count(get_memory_size());
     return offset;
   }
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
     const OperationTracker::Scope operation(volume_->operations);
-    return get_descriptor()->read_bytes(offset, size);
+    std::string bytes = get_descriptor()->read_bytes(offset, size);
+    volume_->read_bytes += size;
+    return bytes;
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
@@ -170,6 +238,7 @@ class PosixFile final : public File {
   }
 
   std::shared_ptr<Volume> volume_;
+  std::shared_ptr<SpaceCharge> charge_;
   mutable std::mutex name_mutex_;
   std::string name_;
   std::mutex append_mutex_;
@@ -181,8 +250,15 @@ class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(std::shared_ptr<Volume> volume) : volume_(std::move(volume)) {
     for (const std::string& name : list_directory_names(volume_->directory)) {
-      if (name.starts_with(kTemporaryPrefix)) remove_file(name);
+      if (name.starts_with(kTemporaryPrefix)) {
+        remove_file(name);
+        continue;
+      }
+      std::error_code error;
+      const std::uint64_t size = std::filesystem::file_size(volume_->directory / name, error);
+      if (!error) named_files_[name].charge = create_charge(size);
     }
+    std::ignore = volume_->get_free_bytes();
   }
 
   std::shared_ptr<File> create_file(const std::string& name) override {
@@ -192,7 +268,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::shared_ptr<File> create_temporary_file() override {
-    return std::make_shared<PosixFile>(volume_, create_temporary_name(), O_RDWR | O_CREAT | O_EXCL);
+    return std::make_shared<PosixFile>(volume_, create_temporary_name(), O_RDWR | O_CREAT | O_EXCL,
+                                       create_charge(0));
   }
 
   std::shared_ptr<File> open_file(const std::string& name) override {
@@ -205,7 +282,7 @@ class PosixFileSystem final : public FileSystem {
     const auto entry = named_files_.extract(name);
     const std::filesystem::path path = volume_->directory / name;
     // A referenced file needs a name, because its descriptor can be closed.
-    if (const std::shared_ptr<PosixFile> file = entry ? entry.mapped().lock() : nullptr) {
+    if (const std::shared_ptr<PosixFile> file = entry ? entry.mapped().file.lock() : nullptr) {
       file->rename_file(create_temporary_name());
     } else {
       remove_existing_file(path);
@@ -221,11 +298,24 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::uint64_t get_free_bytes() override { return volume_->get_free_bytes(); }
+  [[nodiscard]] DiskUsage get_usage() const override {
+    return {volume_->used_bytes, volume_->capacity_bytes, volume_->read_bytes,
+            volume_->written_bytes};
+  }
   [[nodiscard]] std::uint64_t get_oldest_operation_id() const override {
     return volume_->operations.get_oldest_id();
   }
 
  private:
+  struct NamedFile {
+    std::weak_ptr<PosixFile> file;
+    std::shared_ptr<SpaceCharge> charge;
+  };
+
+  std::shared_ptr<SpaceCharge> create_charge(std::uint64_t byte_count) {
+    return std::make_shared<SpaceCharge>(volume_->used_bytes, byte_count);
+  }
+
   static void validate_name(const std::string& name) {
     if (name.empty() || name == "." || name == ".." ||
         name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
@@ -240,17 +330,18 @@ class PosixFileSystem final : public FileSystem {
   std::shared_ptr<File> open_named_file(const std::string& name, int flags) {
     validate_name(name);
     const std::lock_guard lock(mutex_);
-    if (const auto entry = named_files_.find(name); entry != named_files_.end()) {
-      if (std::shared_ptr<File> file = entry->second.lock()) return file;
-    }
-    auto file = std::make_shared<PosixFile>(volume_, name, flags);
-    named_files_[name] = file;
+    const auto entry = named_files_.find(name);
+    const bool is_known = entry != named_files_.end();
+    if (std::shared_ptr<File> file = is_known ? entry->second.file.lock() : nullptr) return file;
+    const std::shared_ptr<SpaceCharge> charge = is_known ? entry->second.charge : create_charge(0);
+    auto file = std::make_shared<PosixFile>(volume_, name, flags, charge);
+    named_files_[name] = {file, charge};
     return file;
   }
 
   std::shared_ptr<Volume> volume_;
   std::mutex mutex_;
-  std::map<std::string, std::weak_ptr<PosixFile>> named_files_;
+  std::map<std::string, NamedFile> named_files_;
   std::atomic<std::uint64_t> temporary_file_count_ = 0;
 };
 
@@ -263,9 +354,8 @@ std::unique_ptr<FileSystem> create_posix_file_system(const std::filesystem::path
 }
 
 bool is_memory_backed(const std::filesystem::path& path) {
-  struct statfs status{};
-  return ::statfs(path.c_str(), &status) == 0 &&
-         (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC);
+  const std::uint64_t type = get_file_system_type(path);
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
 }
 
 }  // namespace neroli

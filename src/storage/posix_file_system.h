@@ -16,6 +16,9 @@ struct PosixFileSystemOptions {
   // An append that would leave less free space gives DiskFullError, so that the job store can still
   // grow. The default is 1/16 of the volume, and at most 256 MiB.
   std::optional<std::uint64_t> min_free_bytes = std::nullopt;
+  // An append after which all files would exceed this gives DiskFullError. A removed file counts
+  // until it is unlinked.
+  std::optional<std::uint64_t> max_bytes = std::nullopt;
 };
 
 // Returns the FileSystem of `directory`, which is created if it is absent. It keeps at most 64 idle

@@ -111,6 +111,32 @@ TEST_F(PosixFileSystemTest, LeavesFreeSpaceForTheJobStore) {
   EXPECT_THROW(file_system->create_temporary_file()->append_bytes("x"), DiskFullError);
 }
 
+TEST_F(PosixFileSystemTest, LimitsAllFilesToMaxBytes) {
+  file_system_->create_file("earlier")->append_bytes("1234");
+  const auto file_system = create_posix_file_system(path_, {.max_bytes = 10});
+  EXPECT_EQ(file_system->get_usage().capacity_bytes, 10);
+  EXPECT_EQ(file_system->get_free_bytes(), 6) << "a file of an earlier process counts";
+
+  std::shared_ptr<File> temporary_file = file_system->create_temporary_file();
+  temporary_file->append_bytes("12345");
+  const std::shared_ptr<File> named_file = file_system->create_file("named");
+  EXPECT_THROW(named_file->append_bytes("12"), DiskFullError);
+  EXPECT_EQ(file_system->get_usage().used_bytes, 9);
+  temporary_file = nullptr;
+  named_file->append_bytes("123456");
+
+  std::shared_ptr<File> earlier_file = file_system->open_file("earlier");
+  file_system->remove_file("earlier");
+  EXPECT_THROW(named_file->append_bytes("7"), DiskFullError) << "an open file keeps its space";
+  EXPECT_EQ(earlier_file->read_bytes(1, 3), "234");
+  earlier_file = nullptr;
+  named_file->append_bytes("7890");
+  const DiskUsage usage = file_system->get_usage();
+  EXPECT_EQ(usage.used_bytes, 10);
+  EXPECT_EQ(usage.read_bytes, 3);
+  EXPECT_EQ(usage.written_bytes, 15);
+}
+
 TEST_F(PosixFileSystemTest, CountsMemoryBackedFilesAsMemory) {
   std::string directory = "/dev/shm/neroli-test-XXXXXX";
   if (!is_memory_backed("/dev/shm") || mkdtemp(directory.data()) == nullptr) GTEST_SKIP();

@@ -28,6 +28,7 @@ class UsageTest(CommandTest):
             (["solve", PARKING, "--nodes", "-1"], "--nodes"),
             (["solve", PARKING, "--nodes", "0"], "--nodes"),
             (["solve", PARKING, "--memory", "1MiB"], "--memory"),
+            (["solve", PARKING, "--disk", "0"], "--disk"),
             (["solve", PARKING, "--metric", "hop"], "step, slide, piece"),
             (["solve", PARKING, "--json", "--csv"], "--csv"),
             (["solve", PARKING, "--nodes", "2", "--config", "cluster.toml"], "--config"),

@@ -68,6 +68,14 @@ class MemoryTest(CommandTest):
         self.assertEqual(job["result"]["depth_histogram"], expected_histogram)
 
 
+class DiskTest(CommandTest):
+    def test_a_search_that_needs_more_than_the_disk_limit_fails(self):
+        path = WORKLOADS / "parking-slide-2g.toml"
+        options = ("--representation", "positions", "--memory", "64MiB", "--disk", "2MiB")
+        [job] = self.run_json("solve", path, *options, expected_status=1)
+        self.assertIn("--disk", json.dumps(job["error"]))
+
+
 class ResultTest(CommandTest):
     def test_results_are_equal_on_1_3_and_8_nodes_and_in_the_reference(self):
         paths = sorted(WORKLOADS.glob("small-*.toml")) + sorted(WORKLOADS.glob("*-deep.toml"))

@@ -139,7 +139,7 @@ class CommandLineParser {
                       });
   }
 
-  std::array<CLI::Option*, 2> add_resource_options(CLI::App& app) {
+  std::array<CLI::Option*, 3> add_resource_options(CLI::App& app) {
     NodeResources& resources = options_.resources;
     const auto store_memory_limit = [&resources](const std::string& text) {
       resources.memory_limit_bytes = parse_byte_size(text);
@@ -147,11 +147,20 @@ class CommandLineParser {
         throw InputError(fmt::format("a node needs at least {}MiB", kMinMemoryLimitBytes >> 20U));
       }
     };
+    const auto store_disk_limit = [&resources](const std::string& text) {
+      resources.disk_limit_bytes = parse_byte_size(text);
+      if (resources.disk_limit_bytes < kMinDiskLimitBytes) {
+        throw InputError(fmt::format("a node needs at least {}MiB", kMinDiskLimitBytes >> 20U));
+      }
+    };
     return {add_count_option(app, "--threads", resources.thread_count, 1, kMaxThreadCount,
                              "Search threads per node (default: a share of the cores)"),
             add_parsed_option(app, "--memory", "SIZE",
                               "Memory per node, such as 512MiB (default: a share of the memory)",
-                              store_memory_limit)};
+                              store_memory_limit),
+            add_parsed_option(app, "--disk", "SIZE",
+                              "Position files per node, such as 20GiB (default: the free space)",
+                              store_disk_limit)};
   }
 
   CLI::Option* add_connection_options(CLI::App& app) {

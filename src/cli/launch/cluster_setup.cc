@@ -53,6 +53,7 @@ bool apply_launch_options(const Options& options, LaunchSettings& settings) {
   const ClusterOptions& cluster = options.cluster;
   apply_option(options.resources.thread_count, settings.resources.thread_count);
   apply_option(options.resources.memory_limit_bytes, settings.resources.memory_limit_bytes);
+  apply_option(options.resources.disk_limit_bytes, settings.resources.disk_limit_bytes);
   apply_option(!cluster.hosts_file.empty(), settings.uses_ssh);
   apply_option(cluster.remote_directory, settings.remote_directory);
   if (!cluster.ssh_config_file.empty()) {

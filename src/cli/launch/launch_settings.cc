@@ -11,7 +11,8 @@
 
 namespace neroli::cli {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResources, thread_count, memory_limit_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeResources, thread_count, memory_limit_bytes,
+                                                disk_limit_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSettings, resources, uses_ssh, ssh_config_file,
                                    remote_directory, ssh_users)
 

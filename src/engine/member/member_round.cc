@@ -313,6 +313,9 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   add_sum(counters, kFreeDiskByteCounter, log_.get_free_bytes());
   add_sum(counters, kCopiedCheckpointCounter,
           job_->copy_sender->has_copies(table_->get_state().pending_checkpoint_step()) ? 1 : 0);
+  const DiskUsage disk = environment_.file_system->get_usage();
+  report.add_disk_capacity_bytes(disk.capacity_bytes);
+  report.add_disk_used_bytes(disk.used_bytes);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   const Duration wait_time =
       counters_.thread_wait_time->get_totals(environment_.clock->get_time()).wait_time;

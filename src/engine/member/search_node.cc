@@ -420,6 +420,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (disk_watchdog_.is_hung())
     *answer->mutable_storage_failure() = create_hung_disk_failure(resources_.node_id);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
+  answer->set_disk_capacity_bytes(environment_.file_system->get_usage().capacity_bytes);
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||

@@ -23,7 +23,7 @@ class Disk::MemoryFile final : public File {
     const std::uint64_t offset = contents_.size();
     const std::uint64_t free_bytes = disk_.get_free_bytes();
     contents_.append(bytes.substr(0, free_bytes));
-    disk_.transferred_bytes_ += std::ssize(bytes);
+    disk_.written_bytes_ += bytes.size();
     disk_.used_bytes_ += contents_.size() - offset;
     if (bytes.size() > free_bytes) {
       throw DiskFullError(
@@ -44,7 +44,7 @@ class Disk::MemoryFile final : public File {
       throw CorruptDataError(fmt::format("read at offset={} of size={} exceeds file_size={}",
                                          offset, size, contents_.size()));
     }
-    disk_.transferred_bytes_ += static_cast<std::int64_t>(size);
+    disk_.read_bytes_ += size;
     std::string bytes = contents_.substr(offset, size);
     if (disk_.is_read_corrupting_ && size > 0) bytes.front() ^= 1;
     return bytes;
@@ -136,6 +136,10 @@ class Disk::Mount final : public FileSystem {
   }
 
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
+  [[nodiscard]] DiskUsage get_usage() const override {
+    return {disk_.used_bytes_, std::min(disk_.capacity_bytes_, DiskUsage::kMaxCapacityBytes),
+            disk_.read_bytes_, disk_.written_bytes_};
+  }
 
  private:
   Disk& disk_;

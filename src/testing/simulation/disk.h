@@ -38,7 +38,9 @@ class Disk {
   [[nodiscard]] std::uint64_t get_free_bytes() const;
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   // Counts the bytes that were read or written.
-  [[nodiscard]] std::int64_t get_transferred_bytes() const { return transferred_bytes_; }
+  [[nodiscard]] std::int64_t get_transferred_bytes() const {
+    return static_cast<std::int64_t>(read_bytes_ + written_bytes_);
+  }
 
   // An append beyond `capacity_bytes` writes what fits and throws DiskFullError.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
@@ -74,7 +76,8 @@ class Disk {
 
   std::uint64_t capacity_bytes_ = kUnlimitedCapacity;
   std::uint64_t used_bytes_ = 0;
-  std::int64_t transferred_bytes_ = 0;
+  std::uint64_t read_bytes_ = 0;
+  std::uint64_t written_bytes_ = 0;
   std::uint64_t mount_generation_ = 0;
   bool is_faulty_ = false;
   bool is_sync_failing_ = false;
