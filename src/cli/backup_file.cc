@@ -13,9 +13,9 @@
 namespace neroli::cli {
 namespace {
 
-// Version 2 has the layout of version 1. Its records can have options and solution records, which a
-// reader of only version 1 may misread.
-constexpr std::int64_t kBackupVersion = 2;
+// All versions have one layout. Version 2 adds options and solution records, and version 3 owners
+// and tombstones, which a reader of only earlier versions may misread.
+constexpr std::int64_t kBackupVersion = 3;
 constexpr std::size_t kBackupBlockSize = std::size_t{1} << 20;
 
 // The handler of boost::json::basic_parser. A method returns false for an event that a backup does

@@ -9,7 +9,7 @@
 
 #include "storage/file_descriptor.h"
 
-// A backup is one JSON object: {"neroli_backup": 2, "records": [RECORD, ...]}. Neither class holds
+// A backup is one JSON object: {"neroli_backup": 3, "records": [RECORD, ...]}. Neither class holds
 // more than a few records in memory.
 namespace neroli::cli {
 

@@ -201,7 +201,8 @@ void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> 
                         .order = JobOrder::kId,
                         .is_descending = false,
                         .min_submitted_at_us = query.min_submitted_at_us,
-                        .max_submitted_at_us = query.max_submitted_at_us},
+                        .max_submitted_at_us = query.max_submitted_at_us,
+                        .owner = query.owner},
                        std::move(previous_key),
                        kSnapshotKeysPerRound};
   const auto add_incomplete_jobs = [=, this](std::vector<ListKey> keys,

@@ -13,6 +13,7 @@
 namespace neroli {
 
 inline constexpr std::size_t kMaxTagBytes = 128;
+inline constexpr std::size_t kMaxOwnerBytes = 128;
 // The jobs of a larger batch form a pack, and other jobs of their priority precede them.
 inline constexpr std::size_t kMaxSingleBatchSize = 8;
 
@@ -24,7 +25,7 @@ inline std::string_view get_priority_name(JobPriority priority) {
   return kJobPriorityNames.at(static_cast<int>(priority) + 1);
 }
 
-// Submissions with the same nonempty key, puzzle and options are the same job.
+// Submissions with the same nonempty key, puzzle, options and owner are the same job.
 struct JobSubmission {
   std::string name;
   std::string canonical_puzzle;  // From serialize_puzzle.
@@ -37,6 +38,9 @@ struct JobSubmission {
   std::string compact_puzzle{};
   // The client waits this long for the job's end, so it does not need an earlier acceptance.
   Duration wait_timeout{};
+  // The name of a designer, or empty for all administrators. Two owners share no job and no result.
+  std::string owner{};
+  std::string submitted_by{};  // The name of the token. Does not enter the ID.
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.
@@ -50,6 +54,7 @@ struct Job {
   std::string id;  // 64 lowercase hexadecimal digits.
   std::string name;
   std::string tag;
+  std::string submitted_by;  // Empty for a job of release 0.4.1 or earlier.
   std::string canonical_puzzle;
   JobOptions options;
   JobPriority priority = JobPriority::kNormal;

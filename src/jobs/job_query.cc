@@ -51,6 +51,7 @@ bool includes_record_state(const JobQuery& query, RecordState state) {
 // Applies all conditions but that on the name.
 bool includes_job(const JobQuery& query, const ListedJob& job) {
   return includes_record_state(query, job.state) && (query.tag.empty() || job.tag == query.tag) &&
+         (query.owner.empty() || job.owner == query.owner) &&
          job.submitted_at_us >= query.min_submitted_at_us &&
          job.submitted_at_us <= query.max_submitted_at_us && !job.is_solution_record &&
          job.state != RecordState::kAbsent &&
@@ -80,7 +81,8 @@ ListedJob view_record(const StoredRecord& record) {
           summary.reachable_positions,
           summary.name,
           summary.tag,
-          summary.is_solution_record};
+          summary.is_solution_record,
+          summary.owner};
 }
 
 bool PageSelector::precedes_page(const ListedJob& job) const {

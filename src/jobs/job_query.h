@@ -45,6 +45,7 @@ struct JobQuery {
   // Inclusive bounds, since the Unix epoch.
   std::int64_t min_submitted_at_us = std::numeric_limits<std::int64_t>::min();
   std::int64_t max_submitted_at_us = std::numeric_limits<std::int64_t>::max();
+  std::string owner{};
 
   [[nodiscard]] bool is_sorted_by_result() const {
     return order == JobOrder::kOptimalMoves || order == JobOrder::kReachablePositions;
@@ -75,6 +76,7 @@ struct ListedJob {
   std::string_view name;
   std::string_view tag;
   bool is_solution_record = false;
+  std::string_view owner{};
 };
 ListedJob view_record(const StoredRecord& record);
 

@@ -24,6 +24,8 @@ namespace {
 constexpr std::string_view kExportPrefix = "neroli-record-1:";
 // A reader of only version 1 may take a record with solution_only for one with counts.
 constexpr std::string_view kSolutionOnlyExportPrefix = "neroli-record-2:";
+// A reader of only versions 1 and 2 would offer the result of an owner to all others.
+constexpr std::string_view kOwnedExportPrefix = "neroli-record-3:";
 
 std::string format_export_line(std::string_view prefix, const StoredRecord& record) {
   std::string line = fmt::format("{}{:016x}:", prefix, record.version.digest);
@@ -45,6 +47,7 @@ JobId compute_sha256(std::string_view bytes) {
 JobSummary summarize_job(const stored::JobRecord& fields) {
   JobSummary summary{fold_case(fields.name()).substr(0, kMaxNameBytes),
                      fields.tag().substr(0, kMaxTagBytes)};
+  summary.owner = fields.owner();
   summary.puzzle_size = fields.canonical_puzzle().size();
   summary.omitted_puzzle_bytes =
       estimate_canonical_size(fields.canonical_puzzle()) - summary.puzzle_size;
@@ -69,8 +72,9 @@ StoredRecord derive_metadata(const stored::JobRecord& fields, std::string_view b
                       compute_record_digest(bytes)},
           .submitted_at_us = fields.submitted_at_us(),
           .puzzle_hash =
-              compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
-                                  decode_options(fields), fields.is_reusable()) ^
+              compute_puzzle_hash(
+                  compute_owned_puzzle_digest(fields.canonical_puzzle(), fields.owner()),
+                  decode_options(fields), fields.is_reusable()) ^
               (fields.outcome().analysis().has_optimal_solutions() ? kSolutionCountHashBit : 0),
           .bytes = {},
           .summary = summarize_job(fields)};
@@ -123,6 +127,8 @@ StoredRecord decode_metadata(const std::string& bytes) {
   }
   if (fields.method() >= kSearchMethodNames.size())
     throw CorruptDataError(fmt::format("job record has unknown method={}", fields.method()));
+  if (fields.owner().size() > kMaxOwnerBytes)
+    throw CorruptDataError(fmt::format("job record has an owner of over {} bytes", kMaxOwnerBytes));
   if (fields.priority() < -1 || fields.priority() > 1) {
     throw CorruptDataError(fmt::format("job record has unknown priority={}", fields.priority()));
   }
@@ -135,6 +141,8 @@ JobId compute_job_id(const JobSubmission& submission) {
   const JobOptions& options = submission.options;
   // An option that has its default is omitted, so that a job keeps the ID of earlier releases.
   std::string named_options;
+  if (!submission.owner.empty())
+    named_options += fmt::format("owner={}:{},", submission.owner.size(), submission.owner);
   if (options.representation != RepresentationKind::kAuto) {
     named_options +=
         fmt::format("representation={},", get_representation_name(options.representation));
@@ -155,6 +163,12 @@ std::uint64_t compute_puzzle_hash(std::uint64_t puzzle_digest, const JobOptions&
                                   bool is_reusable) {
   return puzzle_digest ^ (options.find_hardest_start ? 1U : 0U) ^ (options.analyze ? 2U : 0U) ^
          (options.solution_only ? 4U : 0U) ^ (is_reusable ? 8U : 0U);
+}
+
+std::uint64_t compute_owned_puzzle_digest(std::string_view canonical_puzzle,
+                                          std::string_view owner) {
+  return compute_record_digest(canonical_puzzle) ^
+         (owner.empty() ? 0 : compute_record_digest(owner));
 }
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
@@ -353,6 +367,7 @@ Job convert_to_job(const StoredRecord& record) {
   job.id = format_job_id(record.id);
   job.name = fields.name();
   job.tag = fields.tag();
+  job.submitted_by = fields.submitted_by();
   job.canonical_puzzle = fields.canonical_puzzle();
   job.options = decode_options(fields);
   job.priority = static_cast<JobPriority>(fields.priority());
@@ -400,12 +415,14 @@ std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
 
 std::string format_exported_record(const StoredRecord& record) {
   if (record.summary.omitted_bytes > 0) return format_exported_record(*expand_record(record));
+  if (!record.summary.owner.empty()) return format_export_line(kOwnedExportPrefix, record);
   const bool is_solution_only = parse_fields(record).solution_only();
   return format_export_line(is_solution_only ? kSolutionOnlyExportPrefix : kExportPrefix, record);
 }
 
 Record parse_exported_record(std::string_view line) {
-  if (!line.starts_with(kExportPrefix) && !line.starts_with(kSolutionOnlyExportPrefix)) {
+  if (!line.starts_with(kExportPrefix) && !line.starts_with(kSolutionOnlyExportPrefix) &&
+      !line.starts_with(kOwnedExportPrefix)) {
     throw InputError(fmt::format("record does not start with \"{}\"", kExportPrefix));
   }
   try {

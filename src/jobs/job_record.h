@@ -29,12 +29,14 @@ inline RecordVersion get_version(const Record& record) {
   return record ? record->version : RecordVersion{};
 }
 
-// Returns the SHA-256 of the key, the puzzle and the options.
+// Returns the SHA-256 of the key, the puzzle, the options and the owner.
 JobId compute_job_id(const JobSubmission& submission);
 // Returns the hash under which the store finds the results of such a submission.
-// `puzzle_digest` is the compute_record_digest of its canonical puzzle.
+// `puzzle_digest` is from compute_owned_puzzle_digest.
 std::uint64_t compute_puzzle_hash(std::uint64_t puzzle_digest, const JobOptions& options,
                                   bool is_reusable);
+std::uint64_t compute_owned_puzzle_digest(std::string_view canonical_puzzle,
+                                          std::string_view owner);
 // Is toggled in that hash if the analysis counts the solutions, which those before 0.5.0 do not.
 inline constexpr std::uint64_t kSolutionCountHashBit = 16;
 std::uint64_t compute_record_digest(std::string_view bytes);

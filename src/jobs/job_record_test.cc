@@ -40,6 +40,31 @@ Record create_record(RecordState state, const SearchOutcome& outcome = create_ou
   return encode_record(fields, state);
 }
 
+TEST(JobRecordTest, IdDependsOnTheOwnerButNotOnTheTokenName) {
+  JobSubmission submission{"name", "puzzle", "key", {}};
+  const JobId id = compute_job_id(submission);
+  submission.submitted_by = "alice";
+  EXPECT_EQ(compute_job_id(submission), id);
+  std::set<JobId> ids{id};
+  for (const char* owner : {"alice", "bob"}) {
+    submission.owner = owner;
+    EXPECT_TRUE(ids.insert(compute_job_id(submission)).second) << owner;
+  }
+}
+
+TEST(JobRecordTest, OwnerEntersThePuzzleHashAndTheExportVersion) {
+  const Record record = create_record(RecordState::kComplete);
+  stored::JobRecord fields = parse_fields(*record);
+  fields.set_owner("alice");
+  const Record owned_record = encode_record(fields, RecordState::kComplete);
+  EXPECT_NE(owned_record->puzzle_hash, record->puzzle_hash);
+  const std::string line = format_exported_record(*owned_record);
+  EXPECT_THAT(line, testing::StartsWith("neroli-record-3:"));
+  EXPECT_EQ(parse_exported_record(line)->summary.owner, "alice");
+  fields.set_owner(std::string(kMaxOwnerBytes + 1, 'a'));
+  EXPECT_THROW(decode_record(fields.SerializeAsString()), CorruptDataError);
+}
+
 TEST(JobRecordTest, IdDependsOnKeyPuzzleAndOptionsButNotOnName) {
   const JobId id = compute_job_id({"name", "puzzle", "key", {}});
   EXPECT_EQ(compute_job_id({"other", "puzzle", "key", {}}), id);

@@ -46,6 +46,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
           decode_options(fields) == decode_options(stored_fields) &&
           fields.solved_job_id() == stored_fields.solved_job_id(),
       "puzzle or options");
+  require_agreement(fields.owner() == stored_fields.owner(), "owner");
   if (stored->version.state == RecordState::kComplete && is_result_state(state)) {
     require_agreement(state == RecordState::kComplete &&
                           have_equal_results(fields.outcome(), stored_fields.outcome()),
@@ -70,6 +71,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   fields.set_submitted_at_us(stored_fields.submitted_at_us());
   fields.set_name(stored_fields.name());
   fields.set_tag(stored_fields.tag());
+  fields.set_submitted_by(stored_fields.submitted_by());
   fields.set_priority(stored_fields.priority());
   return reset_provenance(encode_record(std::move(fields), state), stored_fields.is_imported());
 }

@@ -52,6 +52,7 @@ struct JobSummary {
   std::size_t puzzle_size = 0;           // Of the canonical puzzle, in bytes.
   std::size_t omitted_bytes = 0;         // Of the labels that compact_record has removed.
   std::size_t omitted_puzzle_bytes = 0;  // Estimated, if the puzzle has the compact form.
+  std::string owner{};
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.

@@ -19,7 +19,7 @@ namespace neroli {
 //   bytes  8-15  cluster ID
 //   bytes 16-19  size of the whole message
 //   bytes 20-23  CRC32C of bytes 0-19, XOR the CRC32C of the payload
-inline constexpr std::uint16_t kProtocolVersion = 7;
+inline constexpr std::uint16_t kProtocolVersion = 8;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxFramePayloadSize = std::size_t{256} << 10;
 inline constexpr std::size_t kHelloStream = kChannelCount;

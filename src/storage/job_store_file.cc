@@ -27,7 +27,8 @@ constexpr std::int64_t kApplicationId = 0x6e726c69;  // "nrli"
 
 // Element v converts format version v to v + 1; version 0 is the empty database. Never edit a
 // released element: its text identifies the stores of its version, so each must change the schema.
-constexpr std::array kMigrations = {R"sql(
+constexpr std::array kMigrations = {
+    R"sql(
   CREATE TABLE jobs (
     id BLOB NOT NULL UNIQUE,
     state INTEGER NOT NULL,
@@ -40,15 +41,17 @@ constexpr std::array kMigrations = {R"sql(
   CREATE INDEX jobs_by_time ON jobs (submitted_at_us, id, state, generation, digest);
   CREATE INDEX complete_jobs_by_puzzle ON jobs (puzzle_hash) WHERE state = 4;
 )sql",
-                                    R"sql(
+    R"sql(
   CREATE TABLE replica_state (id INTEGER PRIMARY KEY CHECK (id = 1), state BLOB NOT NULL) STRICT;
   DROP INDEX jobs_by_time;
 )sql",
-                                    // Version 2 would take the puzzle_hash of a reusable result for
-                                    // corrupt. It refuses a store only if the schema is unknown.
-                                    "CREATE TABLE format_version_3 (unused ANY) STRICT;",
-                                    // Version 3 would take a claim record for corrupt.
-                                    "CREATE TABLE format_version_4 (unused ANY) STRICT;"};
+    // Version 2 would take the puzzle_hash of a reusable result for
+    // corrupt. It refuses a store only if the schema is unknown.
+    "CREATE TABLE format_version_3 (unused ANY) STRICT;",
+    // Version 3 would take a claim record for corrupt.
+    "CREATE TABLE format_version_4 (unused ANY) STRICT;",
+    // Version 4 would take a tombstone, or the puzzle_hash of a record with an owner, for corrupt.
+    "CREATE TABLE format_version_5 (unused ANY) STRICT;"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);
 

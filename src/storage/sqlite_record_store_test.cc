@@ -727,22 +727,29 @@ TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
 TEST_F(SqliteRecordStoreTest, OpensAStoreOfFormatVersion2Whole) {
   open_sqlite_record_store(path_)->write_replica_state("boot records");
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
-  execute_sql("DROP TABLE format_version_4; DROP TABLE format_version_3; PRAGMA user_version = 2");
+  execute_sql(
+      "DROP TABLE format_version_5; DROP TABLE format_version_4; DROP TABLE format_version_3; "
+      "PRAGMA user_version = 2");
   std::filesystem::remove(get_path("-meta"));
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(store->read_replica_state(), "boot records");
   EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
 }
 
-TEST_F(SqliteRecordStoreTest, MigratesAStoreOfFormatVersion3ToVersion4InTheDatabaseFile) {
+TEST_F(SqliteRecordStoreTest, MigratesStoresOfFormatVersions3And4InTheDatabaseFile) {
   open_sqlite_record_store(path_)->write_replica_state("boot records");
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
-  execute_sql("DROP TABLE format_version_4; PRAGMA user_version = 3");
-  const auto store = open_sqlite_record_store(path_);
-  EXPECT_EQ(read_file(path_)[63], 4);  // The low byte of user_version.
-  EXPECT_EQ(store->read_replica_state(), "boot records");
-  EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
-  EXPECT_FALSE(store->has_corrupt_files());
+  for (const char* sql :
+       {"DROP TABLE format_version_5; DROP TABLE format_version_4; PRAGMA user_version = 3",
+        "DROP TABLE format_version_5; PRAGMA user_version = 4"}) {
+    SCOPED_TRACE(sql);
+    execute_sql(sql);
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(read_file(path_)[63], 5);  // The low byte of user_version.
+    EXPECT_EQ(store->read_replica_state(), "boot records");
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
+    EXPECT_FALSE(store->has_corrupt_files());
+  }
 }
 
 TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOpen) {

@@ -78,7 +78,7 @@ class BackupTest(CommandTest):
         self.assertIn("Imported 10 jobs", self.run_neroli("import", "old/backup.json").stderr)
         old_backup = json.loads((self.directory / "old/backup.json").read_text())
         new_backup = json.loads(self.run_neroli("export").stdout)
-        self.assertEqual(new_backup["neroli_backup"], 2)
+        self.assertEqual(new_backup["neroli_backup"], 3)
         self.assertCountEqual(
             [line.split(":", 1)[1] for line in new_backup["records"]],
             [line.split(":", 1)[1] for line in old_backup["records"]],

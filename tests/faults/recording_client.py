@@ -18,7 +18,7 @@ from puzzles import Puzzle
 REQUEST_TIMEOUT_SECONDS = 6.0
 ALL_PAGES = 1_000_000
 # The ID is field 1 of the record: a tag, the length 32 and the bytes.
-EXPORTED_ID_PATTERN = re.compile(r"neroli-record-[12]:[0-9a-f]+:0a20([0-9a-f]{64})")
+EXPORTED_ID_PATTERN = re.compile(r"neroli-record-[1-3]:[0-9a-f]+:0a20([0-9a-f]{64})")
 
 
 @dataclasses.dataclass(frozen=True)

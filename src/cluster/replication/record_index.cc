@@ -46,6 +46,7 @@ std::optional<std::size_t> RecordIndex::Bucket::find_entry_index(const JobId& id
 
 ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
   const char* const name = text.data() + entry.text_offset;
+  const char* const owner = name + entry.name_size + entry.tag_size;
   return {&entry.id,
           entry.version.state,
           entry.submitted_at_us,
@@ -53,7 +54,9 @@ ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
           entry.reachable_positions,
           {name, entry.name_size},
           {name + entry.name_size, entry.tag_size},
-          entry.is_solution_record};
+          entry.is_solution_record,
+          entry.has_owner ? std::string_view(owner + 1, static_cast<std::uint8_t>(*owner))
+                          : std::string_view()};
 }
 
 std::size_t RecordIndex::Bucket::count_allocated_bytes() const {
@@ -83,16 +86,21 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   const JobSummary& summary = record.summary;
   const std::string_view prefix = std::string_view(summary.name).substr(0, kIndexedNameBytes);
   if (const ListedJob job = bucket.view_entry(entry);
-      job.name != (entry.is_name_truncated ? prefix : summary.name) || job.tag != summary.tag) {
+      job.name != (entry.is_name_truncated ? prefix : summary.name) || job.tag != summary.tag ||
+      job.owner != summary.owner) {
     const bool keeps_suffix = summary.name.size() - prefix.size() <= free_name_suffix_bytes_;
     const std::string_view name = keeps_suffix ? summary.name : prefix;
     free_name_suffix_bytes_ -= name.size() - prefix.size();
     entry.text_offset = bucket.text.size();
     entry.name_size = name.size();
     entry.tag_size = summary.tag.size();
-    reserve_elements(bucket.text, name.size() + summary.tag.size());
+    entry.has_owner = !summary.owner.empty();
+    const std::string owner =
+        entry.has_owner ? static_cast<char>(summary.owner.size()) + summary.owner : "";
+    reserve_elements(bucket.text, name.size() + summary.tag.size() + owner.size());
     bucket.text.insert(bucket.text.end(), name.begin(), name.end());
     bucket.text.insert(bucket.text.end(), summary.tag.begin(), summary.tag.end());
+    bucket.text.insert(bucket.text.end(), owner.begin(), owner.end());
   }
   byte_count_ += bucket.count_allocated_bytes();
   entry.is_name_truncated = entry.name_size < summary.name.size();
@@ -125,6 +133,11 @@ void RecordIndex::insert_record(const StoredRecord& record) {
 RecordVersion RecordIndex::get_version(const JobId& id) const {
   const Entry* const entry = find_entry(id);
   return entry == nullptr ? RecordVersion{} : entry->version;
+}
+
+std::string_view RecordIndex::get_owner(const JobId& id) const {
+  const Entry* const entry = find_entry(id);
+  return entry == nullptr ? std::string_view() : buckets_[get_bucket(id)].view_entry(*entry).owner;
 }
 
 std::size_t RecordIndex::get_record_size(const JobId& id) const {

@@ -29,6 +29,8 @@ class RecordIndex {
   void insert_record(const StoredRecord& record);
 
   [[nodiscard]] RecordVersion get_version(const JobId& id) const;
+  // Returns an empty text for an absent record. The next insertion invalidates the view.
+  [[nodiscard]] std::string_view get_owner(const JobId& id) const;
   // Returns the size of the record in bytes, with what its compact forms omit, or 0.
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
   // Returns the part of that size that is the puzzle, rounded down by less than 1% of the record.
@@ -69,13 +71,14 @@ class RecordIndex {
     std::int64_t reachable_positions = 0;
     std::int32_t optimal_moves = 0;
     std::uint32_t record_size = 0;
-    std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
+    std::uint32_t text_offset = 0;  // In Bucket::text, of the name, the tag and the owner.
     std::uint8_t tag_size = 0;
     std::uint8_t puzzle_share = 0;  // Of record_size, in 256ths.
     std::uint16_t name_size : 12 = 0;
     bool is_name_truncated : 1 = false;
     bool is_committed : 1 = false;
     bool is_solution_record : 1 = false;
+    bool has_owner : 1 = false;  // Its text starts with one byte for its size.
   };
   static_assert(sizeof(Entry) == 80);
 

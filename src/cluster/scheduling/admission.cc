@@ -34,7 +34,8 @@ std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
   const JobOptions& requested = submission.options;
   std::vector<std::uint64_t> hashes;
   if (requested.needs_search()) return hashes;
-  const std::uint64_t puzzle_digest = compute_record_digest(submission.canonical_puzzle);
+  const std::uint64_t puzzle_digest =
+      compute_owned_puzzle_digest(submission.canonical_puzzle, submission.owner);
   for (const bool solution_only : {false, true}) {
     for (const bool find_hardest_start : {false, true}) {
       for (const bool analyze : {false, true}) {
@@ -55,7 +56,8 @@ std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
 
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
-  return source.is_reusable() && source.canonical_puzzle() == submission.canonical_puzzle &&
+  return source.is_reusable() && source.owner() == submission.owner &&
+         source.canonical_puzzle() == submission.canonical_puzzle &&
          has_requested_fields(decode_options(source), options) &&
          (!options.analyze || source.outcome().analysis().has_optimal_solutions()) &&
          (options.max_positions == 0 ||
@@ -186,6 +188,8 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_id(encode_job_id(id));
   fields.set_name(submission.name);
   fields.set_tag(submission.tag);
+  fields.set_owner(submission.owner);
+  fields.set_submitted_by(submission.submitted_by);
   fields.set_canonical_puzzle(submission.canonical_puzzle);
   encode_options(submission.options, fields);
   fields.set_priority(static_cast<int>(submission.priority));
