@@ -71,6 +71,13 @@ CONFIGURATIONS = {
     ],
     "claims": ["", "OMIT_TERM_FLOOR", "OMIT_TERM_RECORD", "OMIT_CONFIRMATION"],
     "shared_write": ["", "OMIT_CLAIM", "OMIT_GENERATION"],
+    "revocation": [
+        "",
+        "OMIT_READ",
+        "OMIT_LEASE_FROM_START",
+        "OMIT_REFUSAL_AFTER_FAILED_READ",
+        "OMIT_WAIT_FOR_LEASES",
+    ],
     "fencing": [
         "MAX_RESTART_COUNT=1",
         "MAX_RESTART_COUNT=0 OMIT_OUTRANKED_REPLY_CHECK",
