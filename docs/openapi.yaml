@@ -74,6 +74,7 @@ paths:
         "202": {$ref: "#/components/responses/Job"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -154,6 +155,7 @@ paths:
         "200": {$ref: "#/components/responses/Job"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/jobs/{id}/puzzle:
@@ -215,6 +217,7 @@ paths:
         "200": {$ref: "#/components/responses/Batch"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/batch/get:
@@ -238,6 +241,7 @@ paths:
         "200": {$ref: "#/components/responses/Batch"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/check:
@@ -332,6 +336,7 @@ paths:
                   imported_count: {type: integer, format: int64}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/cluster:
@@ -364,6 +369,25 @@ paths:
               schema: {$ref: "#/components/schemas/Recovery"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+  /v1/cluster/revocations:
+    post:
+      summary: Revoke client tokens forever
+      description: "`neroli cluster revoke-token` sends this request. It never affects the main token."
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Revocation"}
+      responses:
+        "200":
+          description: A majority stores it. One second later, no healthy node accepts the tokens.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Revocation"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
   /v1/generate:
     post:
       summary: Run one attempt of `neroli generate --config`
@@ -414,6 +438,7 @@ paths:
                         component_id: {type: string, description: 16 hexadecimal digits.}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -446,9 +471,14 @@ paths:
             text/plain:
               schema: {type: string}
         "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        Its role decides which operations get 403. For a designer, the jobs of others do not exist.
   parameters:
     id:
       name: id
@@ -588,7 +618,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, invalid_puzzle, unauthorized, not_found, method_not_allowed,
+          enum: [invalid_request, invalid_puzzle, unauthorized, forbidden, not_found, method_not_allowed,
                  no_result, too_large, wrong_cluster, queue_full, unavailable,
                  insufficient_memory, internal]
         message: {type: string}
@@ -747,6 +777,7 @@ components:
           description: Only `complete` is final.
           enum: [queued, running, complete, cancelled, failed]
         submitted_at: {type: string, format: date-time}
+        submitted_by: {type: string, description: The token's name. Absent before release 0.5.0.}
         kind: {type: string, enum: [sliding, parking]}
         metric: {$ref: "#/components/schemas/Metric"}
         max_positions: {type: integer, format: int64}
@@ -956,6 +987,13 @@ components:
           type: array
           description: The IDs of fewer than half of the nodes.
           items: {type: integer}
+    Revocation:
+      type: object
+      required: [token_digests]
+      properties:
+        token_digests:
+          type: array
+          items: {type: string, pattern: "^[0-9a-f]{64}$", description: The SHA-256 of a token.}
     Cluster:
       type: object
       additionalProperties: false
@@ -974,7 +1012,14 @@ components:
           items: {type: integer}
         useful_worker_count:
           type: integer
-          description: How many workers would shorten the current large jobs.
+          description: How many workers would shorten the current large jobs. Absent for a designer.
+        token:
+          type: object
+          description: That of the request.
+          required: [name, role]
+          properties:
+            name: {type: string}
+            role: {type: string, enum: [reader, designer, admin]}
         workers:
           type: array
           items:

@@ -56,6 +56,8 @@ function showNodes({ nodes, workers = [], coordinator_id: coordinatorId }) {
 function showCluster(cluster) {
   if (cluster.is_healthy && lastCluster.is_healthy === false) reportRecovery();
   lastCluster = cluster;
+  // The style sheet hides what the role does not allow.
+  document.body.dataset.role = cluster.token.role;
   const upNodes = cluster.nodes.filter((node) => node.state === "up");
   const upCount = upNodes.length;
   if (2 * upCount > cluster.nodes.length) lastUpNodes = upNodes;
@@ -70,6 +72,7 @@ function showCluster(cluster) {
     ["Coordinator", cluster.coordinator_id ?? "none"],
     ["As seen by node", cluster.node_id],
     ["Version", cluster.version],
+    ["Token", `${cluster.token.name} (${cluster.token.role})`],
   ]);
   showNodes(cluster);
 }

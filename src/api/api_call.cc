@@ -19,7 +19,7 @@ void reserve_memory(const ApiCallPointer& call, std::size_t byte_count,
       byte_count, call->respond, [call, is_bulk, serve = std::move(serve)](Responder respond) {
         serve(std::make_shared<const ApiCall>(ApiCall{
             call->service, is_bulk ? call->bulk_executor : call->executor, call->bulk_executor,
-            call->reply_budget, call->request, call->job_id, std::move(respond)}));
+            call->reply_budget, call->request, call->job_id, std::move(respond), call->principal}));
       });
 }
 

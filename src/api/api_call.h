@@ -8,6 +8,7 @@
 #include "api/request_parser.h"
 #include "http/http_message.h"
 #include "jobs/job_service.h"
+#include "jobs/principal.h"
 
 // One request in progress, and the steps of which the routes are composed.
 namespace neroli {
@@ -22,13 +23,14 @@ inline constexpr std::size_t kResultCopyCount = 12;
 inline constexpr std::size_t kMaxUnreservedResultBytes = std::size_t{16} << 10;
 
 struct ApiCall {
-  JobService& service;
+  JobAccess& service;  // Reaches only the jobs that `principal` may see.
   Executor& executor;  // Parses and encodes, so that large bodies do not stall the event thread.
   Executor& bulk_executor;  // Replaces `executor` in work on many jobs.
   ReplyBudget& reply_budget;
   std::shared_ptr<const HttpRequest> request;
   std::string job_id;  // From the path, where it can be a prefix.
   Responder respond;
+  Principal principal{};
 };
 using ApiCallPointer = std::shared_ptr<const ApiCall>;
 

@@ -16,9 +16,10 @@ struct ErrorKind {
 };
 
 // Indexed by ErrorCode.
-constexpr std::array<ErrorKind, 12> kErrorKinds{{{400, "invalid_request"},
+constexpr std::array<ErrorKind, 13> kErrorKinds{{{400, "invalid_request"},
                                                  {400, "invalid_puzzle"},
                                                  {401, "unauthorized"},
+                                                 {403, "forbidden"},
                                                  {404, "not_found"},
                                                  {405, "method_not_allowed"},
                                                  {409, "no_result"},

@@ -17,6 +17,7 @@ enum class ErrorCode : std::uint8_t {
   kInvalidRequest,
   kInvalidPuzzle,
   kUnauthorized,
+  kForbidden,
   kNotFound,
   kMethodNotAllowed,
   kNoResult,

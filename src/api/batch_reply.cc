@@ -40,7 +40,7 @@ std::size_t count_entry_bytes(const std::vector<BatchReplyEntry>& entries) {
 }
 
 // Resolves one prefix at a time, because each takes a round of all nodes.
-void resolve_entries(JobService& service,
+void resolve_entries(JobAccess& service,
                      const std::shared_ptr<std::vector<BatchReplyEntry>>& entries,
                      std::size_t index,
                      const std::function<void(std::vector<BatchReplyEntry>)>& callback) {
@@ -161,7 +161,7 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
     return text;
   }
 
-  JobService& service_;
+  JobAccess& service_;
   Executor& executor_;
   ReplyBudget& budget_;
   std::vector<BatchReplyEntry> entries_;
@@ -180,7 +180,7 @@ std::vector<std::string> list_job_ids(std::span<const BatchReplyEntry> entries) 
   return job_ids;
 }
 
-void resolve_batch(JobService& service, const std::vector<std::string>& prefixes,
+void resolve_batch(JobAccess& service, const std::vector<std::string>& prefixes,
                    const std::function<void(std::vector<BatchReplyEntry>)>& callback) {
   const auto entries = std::make_shared<std::vector<BatchReplyEntry>>();
   for (const std::string& prefix : prefixes) entries->push_back({.job_id = prefix});

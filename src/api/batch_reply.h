@@ -22,7 +22,7 @@ struct BatchReplyEntry {
 std::vector<std::string> list_job_ids(std::span<const BatchReplyEntry> entries);
 
 // Passes one entry per element of `prefixes`, with the whole job ID or an error.
-void resolve_batch(JobService& service, const std::vector<std::string>& prefixes,
+void resolve_batch(JobAccess& service, const std::vector<std::string>& prefixes,
                    const std::function<void(std::vector<BatchReplyEntry>)>& callback);
 
 // Sets `error` in each of `entries` that has none.

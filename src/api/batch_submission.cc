@@ -25,8 +25,10 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
         byte_count += sizeof(JobSubmission) + submissions_.back().canonical_puzzle.size();
       }
     }
-    for (JobSubmission& submission : submissions_)
+    for (JobSubmission& submission : submissions_) {
       submission.is_in_pack = submissions_.size() > kMaxSingleBatchSize;
+      submission.submitted_by = call_->principal.name;
+    }
     submission_memory_ = call_->reply_budget.get_accountant().charge_bytes(byte_count);
   }
 

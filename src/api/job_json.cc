@@ -162,6 +162,7 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
               {"name", job.name},
               {"state", kJobStateNames.at(static_cast<std::size_t>(job.state))},
               {"submitted_at", format_timestamp(job.submitted_at)}};
+  if (!job.submitted_by.empty()) object["submitted_by"] = job.submitted_by;
   if (!job.tag.empty()) object["tag"] = job.tag;
   try {
     puzzle = decode_job_puzzle(job);

@@ -175,7 +175,7 @@ void serve_boards(const ApiCallPointer& call,
 void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::string>& job_ids,
                          const std::function<void()>& on_success) {
   using JobIds = std::vector<std::string>;
-  const std::string& token_name = call->request->client_name;
+  const std::string& token_name = call->principal.name;
   for (const std::string& job_id : job_ids) {
     if (!parse_job_id(job_id)) continue;
     spdlog::info("cancellation of job {} is requested with the token {:?}", job_id, token_name);
@@ -279,6 +279,7 @@ void serve_job_submission(const ApiCallPointer& call) {
   parse_body(call, parse_submission,
              [call, timeout = parse_wait_timeout(*call->request)](JobSubmission submission) {
                submission.wait_timeout = timeout;
+               submission.submitted_by = call->principal.name;
                submit_job(call, std::make_shared<const JobSubmission>(std::move(submission)),
                           /*max_result_bytes=*/0);
              });
@@ -375,9 +376,9 @@ void serve_batch_cancellation(const ApiCallPointer& call) {
 
 void serve_puzzle_check(const ApiCallPointer& call) {
   const bool has_estimate = is_estimate_requested(*call->request);
-  const auto check_call = std::make_shared<const ApiCall>(
-      ApiCall{call->service, has_estimate ? call->bulk_executor : call->executor,
-              call->bulk_executor, call->reply_budget, call->request, call->job_id, call->respond});
+  const auto check_call = std::make_shared<const ApiCall>(ApiCall{
+      call->service, has_estimate ? call->bulk_executor : call->executor, call->bulk_executor,
+      call->reply_budget, call->request, call->job_id, call->respond, call->principal});
   check_puzzles(check_call, has_estimate, /*measured_bytes=*/0);
 }
 
@@ -390,7 +391,7 @@ void serve_record_export(const ApiCallPointer& call) {
   });
 }
 
-void serve_record_import(const ApiCallPointer& call) {
+void serve_record_import(JobService& service, const ApiCallPointer& call) {
   // The records and their copies in messages and in the store take no more than the parser.
   const std::string& body = call->request->body;
   std::size_t byte_count = estimate_parse_bytes(body);
@@ -400,14 +401,14 @@ void serve_record_import(const ApiCallPointer& call) {
     byte_count = std::min<std::size_t>(
         byte_count, call->reply_budget.get_accountant().get_capacity_bytes() / 3);
   }
-  reserve_memory(call, byte_count, [](const ApiCallPointer& admitted) {
+  reserve_memory(call, byte_count, [&service](const ApiCallPointer& admitted) {
     run_in_background(
         admitted, [request = admitted->request] { return parse_import(*request); },
-        [admitted](std::vector<Record> records) {
-          admitted->service.import_records(
-              std::move(records), bind_response<std::size_t>(admitted, [](std::size_t count) {
-                return create_json_response(200, {{"imported_count", count}});
-              }));
+        [&service, admitted](std::vector<Record> records) {
+          service.import_records(std::move(records),
+                                 bind_response<std::size_t>(admitted, [](std::size_t count) {
+                                   return create_json_response(200, {{"imported_count", count}});
+                                 }));
         });
   });
 }

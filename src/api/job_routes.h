@@ -18,6 +18,6 @@ void serve_batch_read(const ApiCallPointer& call);
 void serve_batch_cancellation(const ApiCallPointer& call);
 void serve_puzzle_check(const ApiCallPointer& call);
 void serve_record_export(const ApiCallPointer& call);
-void serve_record_import(const ApiCallPointer& call);
+void serve_record_import(JobService& service, const ApiCallPointer& call);
 
 }  // namespace neroli

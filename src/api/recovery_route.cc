@@ -9,8 +9,8 @@
 
 namespace neroli {
 
-void serve_cluster_recovery(const ApiCallPointer& call) {
-  const std::size_t node_count = call->service.get_cluster_status().nodes.size();
+void serve_cluster_recovery(JobService& service, const ApiCallPointer& call) {
+  const std::size_t node_count = service.get_cluster_status().nodes.size();
   const auto create_error = [node_count] {
     return ApiError(
         ErrorCode::kInvalidRequest,
@@ -27,7 +27,7 @@ void serve_cluster_recovery(const ApiCallPointer& call) {
     node_ids.insert(id.get<NodeId>());
   }
   if (node_ids.empty() || 2 * node_ids.size() >= node_count) throw create_error();
-  call->service.recover_without_nodes(node_ids);
+  service.recover_without_nodes(node_ids);
   call->respond(create_json_response(200, {{"without", node_ids}}));
 }
 

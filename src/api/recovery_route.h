@@ -5,6 +5,6 @@
 namespace neroli {
 
 // POST /v1/cluster/recover.
-void serve_cluster_recovery(const ApiCallPointer& call);
+void serve_cluster_recovery(JobService& service, const ApiCallPointer& call);
 
 }  // namespace neroli

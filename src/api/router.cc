@@ -1,28 +1,52 @@
 #include "api/router.h"
-#include "api/recovery_route.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "api/generation_route.h"
 #include "api/job_routes.h"
+#include "api/recovery_route.h"
 #include "api/request_parser.h"
+#include "api/revocation_route.h"
 #include "web/assets.h"
 
 namespace neroli {
 namespace {
 
 constexpr std::string_view kJobPathPrefix = "/v1/jobs/";
+constexpr std::string_view kBatchReadPath = "/v1/batch/get";
 constexpr std::string_view kHealthPath = "/healthz";
 // For this long after its start, a node that is not yet healthy delays job requests instead of
 // refusing them, so that a client of a new cluster need not poll.
 constexpr Duration kStartupPeriod = std::chrono::seconds(2);
 constexpr Duration kStartupPollInterval = std::chrono::milliseconds(1);
 
+// It has no default, so a route without its roles does not compile.
+class RoleSet {
+ public:
+  RoleSet() = delete;
+  constexpr RoleSet(std::initializer_list<Role> roles) {
+    for (const Role role : roles) bits_ |= get_bit(role);
+  }
+  [[nodiscard]] constexpr bool contains(Role role) const { return (bits_ & get_bit(role)) != 0; }
+
+ private:
+  static constexpr unsigned get_bit(Role role) { return 1U << static_cast<unsigned>(role); }
+
+  unsigned bits_ = 0;
+};
+
+constexpr RoleSet kAllRoles{Role::kReader, Role::kDesigner, Role::kAdmin};
+constexpr RoleSet kWriters{Role::kDesigner, Role::kAdmin};
+constexpr RoleSet kReadersOfAllJobs{Role::kReader, Role::kAdmin};
+constexpr RoleSet kAdmins{Role::kAdmin};
+
 struct Route {
   std::string_view method;
   std::string_view path;
+  RoleSet roles;
   std::function<void(const ApiCallPointer&)> serve;
   std::vector<std::string_view> parameters{};
   std::size_t max_body_size = 0;
@@ -38,29 +62,62 @@ std::pair<std::string, std::string> extract_job_id(std::string path) {
   return {path.replace(begin, job_id.size(), "{id}"), job_id};
 }
 
-std::vector<Route> list_job_routes() {
+// tests/http/roles_test.py has a row for each route. A route that designers may call must reach
+// jobs only through ApiCall::service. `context` must outlive the routes.
+std::vector<Route> list_routes(const RouterContext& context) {
   constexpr std::size_t kIgnoredBodySize = 1024;  // Some clients send "{}" with every POST.
+  const auto bind_service = [&](auto serve) {
+    return std::bind_front(serve, std::ref(context.service));
+  };
+  const auto serve_generation =
+      std::bind_front(&GenerationRoute::serve_attempt, &context.generation_route);
+  const auto serve_cluster_status = [&context](const ApiCallPointer& call) {
+    call->respond(context.host.create_cluster_response(call->principal));
+  };
+  const auto serve_metrics = [&context](const ApiCallPointer& call) {
+    call->respond(context.host.create_metrics_response());
+  };
   return {
-      {"POST", "/v1/jobs", serve_job_submission, list_submission_parameters(), kMaxPuzzleBytes},
+      {"POST", "/v1/jobs", kWriters, serve_job_submission, list_submission_parameters(),
+       kMaxPuzzleBytes},
       {"GET",
        "/v1/jobs",
+       kAllRoles,
        serve_job_list,
        {"tag", "name", "state", "since", "until", "sort", "order", "limit", "cursor"}},
-      {"GET", "/v1/jobs/{id}", serve_job, {"wait"}},
-      {"POST", "/v1/jobs/{id}/cancel", serve_job_cancellation, {}, kIgnoredBodySize},
-      {"GET", "/v1/jobs/{id}/puzzle", serve_job_puzzle},
-      {"GET", "/v1/jobs/{id}/start.svg", serve_start_image},
-      {"GET", "/v1/jobs/{id}/solution.svg", serve_solution_image},
-      {"GET", "/v1/jobs/{id}/histogram.svg", serve_histogram_image},
-      {"POST", "/v1/batch/submit", serve_batch_submission, {"wait"}, kMaxBatchBodySize},
-      {"POST", "/v1/batch/get", serve_batch_read, {"wait"}, kMaxBatchBodySize},
-      {"POST", "/v1/check", serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes, false},
-      {"POST", "/v1/batch/cancel", serve_batch_cancellation, {}, kMaxBatchBodySize},
-      {"GET", "/v1/records", serve_record_export, {"cursor"}},
-      {"POST", "/v1/records", serve_record_import, {}, kMaxImportBodySize},
-      {"POST", "/v1/cluster/recover", serve_cluster_recovery, {}, kMaxSmallBodySize, false},
+      {"GET", "/v1/jobs/{id}", kAllRoles, serve_job, {"wait"}},
+      {"POST", "/v1/jobs/{id}/cancel", kWriters, serve_job_cancellation, {}, kIgnoredBodySize},
+      {"GET", "/v1/jobs/{id}/puzzle", kAllRoles, serve_job_puzzle},
+      {"GET", "/v1/jobs/{id}/start.svg", kAllRoles, serve_start_image},
+      {"GET", "/v1/jobs/{id}/solution.svg", kAllRoles, serve_solution_image},
+      {"GET", "/v1/jobs/{id}/histogram.svg", kAllRoles, serve_histogram_image},
+      {"POST", "/v1/batch/submit", kWriters, serve_batch_submission, {"wait"}, kMaxBatchBodySize},
+      {"POST", kBatchReadPath, kAllRoles, serve_batch_read, {"wait"}, kMaxBatchBodySize},
+      {"POST", "/v1/batch/cancel", kWriters, serve_batch_cancellation, {}, kMaxBatchBodySize},
+      {"POST", "/v1/check", kAllRoles, serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes,
+       false},
+      {"POST", kGenerationPath, kWriters, serve_generation, {}, kMaxPuzzleBytes, false},
+      {"GET", "/v1/records", kAllRoles, serve_record_export, {"cursor"}},
+      {"POST", "/v1/records", kAdmins, bind_service(serve_record_import), {}, kMaxImportBodySize},
+      {"POST",
+       "/v1/cluster/recover",
+       kAdmins,
+       bind_service(serve_cluster_recovery),
+       {},
+       kMaxSmallBodySize,
+       false},
+      {"POST",
+       "/v1/cluster/revocations",
+       kAdmins,
+       bind_service(serve_token_revocation),
+       {},
+       kMaxSmallBodySize},
+      {"GET", "/v1/cluster", kAllRoles, serve_cluster_status, {}, 0, false, true},
+      {"GET", "/metrics", kReadersOfAllJobs, serve_metrics, {}, 0, false, true},
   };
 }
+
+ApiError create_revocation_error() { return {ErrorCode::kUnauthorized, "the token is revoked"}; }
 
 void check_parameter_names(const Route& route, const HttpRequest& request) {
   for (const auto& [name, value] : request.query) {
@@ -76,26 +133,17 @@ class Router final : public HttpHandler {
   explicit Router(RouterContext context)
       : context_(std::move(context)),
         reply_budget_(context_.memory_accountant, context_.clock, context_.bulk_executor),
-        routes_(list_job_routes()),
-        startup_deadline_(context_.clock.get_time() + kStartupPeriod) {
-    routes_.push_back(
-        {.method = "POST",
-         .path = kGenerationPath,
-         .serve = std::bind_front(&GenerationRoute::serve_attempt, &context_.generation_route),
-         .max_body_size = kMaxPuzzleBytes,
-         .needs_majority = false});
-    add_status_route("/v1/cluster", &RouterHost::create_cluster_response);
-    add_status_route("/metrics", &RouterHost::create_metrics_response);
-  }
+        routes_(list_routes(context_)),
+        startup_deadline_(context_.clock.get_time() + kStartupPeriod) {}
 
   AdmissionResult admit_request(const HttpRequest& request) override {
     if (is_public(request)) return RequestAdmission{.is_monitoring = true};
     try {
-      std::string client_name = context_.host.authorize_request(request);
       const Route* const route = find_route(request);
+      std::ignore = authorize_request(request, route);
       if (route == nullptr) return RequestAdmission{kMaxPuzzleBytes};
       check_parameter_names(*route, request);
-      return RequestAdmission{route->max_body_size, route->is_monitoring, std::move(client_name)};
+      return RequestAdmission{route->max_body_size, route->is_monitoring};
     } catch (const ApiError& error) {
       return error.create_response();
     }
@@ -115,31 +163,44 @@ class Router final : public HttpHandler {
       respond(create_unknown_route_response(request));
       return;
     }
+    // The token can have been withdrawn while the body arrived.
+    Principal principal;
+    try {
+      principal = authorize_request(request, route);
+    } catch (const ApiError& error) {
+      return respond(error.create_response());
+    }
+    JobAccess& access = principal.role == Role::kDesigner
+                            ? context_.service.get_owner_access(principal.name)
+                            : context_.service;
     std::string job_id = extract_job_id(request.path).second;
     const bool is_large_batch =
         route->max_body_size >= kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
     Executor& executor = is_large_batch ? context_.bulk_executor : context_.executor;
     const auto call = std::make_shared<ApiCall>(
-        ApiCall{context_.service, executor, context_.bulk_executor, reply_budget_,
+        ApiCall{access, executor, context_.bulk_executor, reply_budget_,
                 std::make_shared<const HttpRequest>(std::move(request)), std::move(job_id),
-                std::move(respond)});
+                std::move(respond), std::move(principal)});
     if (route->needs_majority && is_starting()) {
       delayed_calls_.emplace_back(route, call);
       if (delayed_calls_.size() == 1) poll_startup();
     } else {
-      serve_call(*route, call);
+      verify_token(*route, call);
     }
   }
 
  private:
-  void add_status_route(std::string_view path, HttpResponse (RouterHost::*create)() const) {
-    routes_.push_back(
-        {.method = "GET",
-         .path = path,
-         .serve = [this, create](
-                      const ApiCallPointer& call) { call->respond((context_.host.*create)()); },
-         .needs_majority = false,
-         .is_monitoring = true});
+  // Throws ApiError unless the sender may call `route`, which is null for an unknown one.
+  [[nodiscard]] Principal authorize_request(const HttpRequest& request, const Route* route) const {
+    Principal principal = context_.host.authenticate_request(request);
+    if (!principal.token_digest.empty() &&
+        context_.service.is_token_revoked(principal.token_digest))
+      throw create_revocation_error();
+    if (route == nullptr || route->roles.contains(principal.role)) return principal;
+    throw ApiError(
+        ErrorCode::kForbidden,
+        fmt::format("the token {:?} has the role {}, which does not allow {} {}", principal.name,
+                    get_role_name(principal.role), route->method, route->path));
   }
 
   static bool is_public_path(const std::string& path) {
@@ -190,6 +251,26 @@ class Router final : public HttpHandler {
     return response;
   }
 
+  // Serves the call unless a majority shows a revocation that this node has missed. An unhealthy
+  // node must still answer what needs no majority, and so trusts its own knowledge for that.
+  void verify_token(const Route& route, const std::shared_ptr<ApiCall>& call) {
+    const auto is_local_answer_due = [this, &route, call] {
+      return !context_.service.is_healthy() &&
+             (!route.needs_majority || route.path == kBatchReadPath ||
+              (route.method == "GET" && call->service.has_committed_result(call->job_id)));
+    };
+    const std::string& token_digest = call->principal.token_digest;
+    if (token_digest.empty() || is_local_answer_due()) return serve_call(route, call);
+    context_.service.read_revocation(token_digest, [=, &route](const ServiceResult<bool>& result) {
+      const auto* const error = std::get_if<ServiceError>(&result);
+      if (error != nullptr && !is_local_answer_due())
+        return call->respond(convert_service_error(*error).create_response());
+      if (error == nullptr && std::get<bool>(result))
+        return call->respond(create_revocation_error().create_response());
+      serve_call(route, call);
+    });
+  }
+
   static void serve_call(const Route& route, const std::shared_ptr<ApiCall>& call) {
     call->service.resolve_job_id(
         call->job_id, require_value<std::string>(call, [&route, call](std::string job_id) {
@@ -211,7 +292,7 @@ class Router final : public HttpHandler {
       startup_timer_ = context_.clock.start_timer(kStartupPollInterval, [this] { poll_startup(); });
       return;
     }
-    for (const auto& [route, call] : std::exchange(delayed_calls_, {})) serve_call(*route, call);
+    for (const auto& [route, call] : std::exchange(delayed_calls_, {})) verify_token(*route, call);
   }
 
   RouterContext context_;

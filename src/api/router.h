@@ -5,6 +5,7 @@
 
 #include "http/http_message.h"
 #include "jobs/job_service.h"
+#include "jobs/principal.h"
 #include "runtime/environment.h"
 
 namespace neroli {
@@ -15,10 +16,11 @@ class GenerationRoute;
 class RouterHost {
  public:
   virtual ~RouterHost() = default;
-  // Returns the name of the request's token. Throws ApiError if the request must not be served.
-  [[nodiscard]] virtual std::string authorize_request(const HttpRequest& request) const = 0;
+  // Returns the sender that this node's token files name. Throws ApiError if the request must not
+  // be served.
+  [[nodiscard]] virtual Principal authenticate_request(const HttpRequest& request) const = 0;
   [[nodiscard]] virtual HttpResponse create_health_response() const = 0;
-  [[nodiscard]] virtual HttpResponse create_cluster_response() const = 0;
+  [[nodiscard]] virtual HttpResponse create_cluster_response(const Principal& principal) const = 0;
   [[nodiscard]] virtual HttpResponse create_metrics_response() const = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/terminal.h"
+#include "node/api_tokens.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
@@ -52,6 +53,7 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"start", kStartBoardPointer},
     {"optimal_solution_count", "/analysis/optimal_solution_count"},
     {"optimal_first_moves", "/analysis/first_move_notation"},
+    {"submitted_by", "/submitted_by"},
 });
 
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
@@ -93,6 +95,7 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   if (!job.contains("analysis")) add_note("not moved by this solution: ", "/unmoved_pieces");
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");
   add_note("tag: ", "/tag");
+  if (job.value("submitted_by", kMainTokenName) != kMainTokenName) add_note("by ", "/submitted_by");
   add_note("proven optimal moves: ", "/proven_solution/optimal_moves");
   add_note("lower bound: ", "/lower_bound");
   add_note("best known, unproven: ", "/best_known_solution/move_count");

@@ -28,6 +28,8 @@ struct ClusterOptions {
   std::size_t restart_batch_size = 1;
   std::set<std::string> rotated_credentials;
   std::string token_name;
+  std::string token_role;  // Empty if it is not given.
+  bool reuses_token_name = false;
   // The nodes run on this machine, and the command does not wait for the rest of the cluster.
   bool is_this_host = false;
 };

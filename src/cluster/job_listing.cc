@@ -86,7 +86,7 @@ ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t 
   return part;
 }
 
-void JobListing::resolve_job_id(const std::string& prefix,
+void JobListing::resolve_job_id(const std::string& owner, const std::string& prefix,
                                 const ServiceCallback<std::string>& callback) {
   constexpr std::size_t kIdLength = 2 * sizeof(JobId);
   const std::optional<JobId> lowest_id = parse_job_id(fmt::format("{:0<{}}", prefix, kIdLength));
@@ -96,7 +96,8 @@ void JobListing::resolve_job_id(const std::string& prefix,
   auto byte = previous_key.id.rbegin();
   while (*lowest_id != JobId{} && (*byte)-- == 0) ++byte;
   replicator_.list_keys(
-      {JobQuery{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
+      {JobQuery{.order = JobOrder::kId, .is_descending = false, .owner = owner}, previous_key,
+       /*max_count=*/2},
       [this, prefix = fold_case(prefix), callback](const std::optional<ListedKeys>& listed) {
         if (!listed) return callback(create_unavailable_error(context_));
         std::vector<std::string> ids;
@@ -154,7 +155,29 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
   });
 }
 
-void JobListing::list_jobs(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
+std::optional<ListCursor> JobListing::continue_page(
+    const std::string& text, PageQuery& page, const std::function<void(ServiceError)>& callback) {
+  if (text.empty()) return ListCursor{};
+  std::optional<ListCursor> cursor = parse_cursor(text);
+  if (cursor && (!cursor->snapshot_digest || page.query.is_sorted_by_result())) {
+    page.previous_key = cursor->key;
+    return cursor;
+  }
+  context_.timers.run_after({}, [callback] {
+    callback({ServiceErrorCode::kInvalidArgument, "cursor is not the next_cursor of a page"});
+  });
+  return std::nullopt;
+}
+
+void JobListing::list_jobs(JobQuery query, const std::string& cursor, std::size_t page_size,
+                           std::size_t max_bytes, const ServiceCallback<JobPage>& callback) {
+  PageQuery page{.query = std::move(query),
+                 .max_count = std::clamp<std::size_t>(page_size, 1, kMaxPageSize)};
+  if (const std::optional<ListCursor> start = continue_page(cursor, page, callback))
+    list_page(page, start->snapshot_digest, max_bytes, callback);
+}
+
+void JobListing::list_page(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
                            std::size_t max_bytes, const ServiceCallback<JobPage>& callback) {
   const JobQuery& query = page.query;
   const bool can_jobs_move = query.is_sorted_by_result() && query.states.count() != 1 &&
@@ -183,9 +206,15 @@ void JobListing::list_jobs(const PageQuery& page, std::optional<std::uint64_t> s
               }));
   };
   const auto use_snapshot = [=, this](ListSnapshotPointer snapshot, bool is_lost) {
-    if (snapshot) return find_page(std::move(snapshot), callback);
+    // An owner's snapshots have a prefix of their own, so that a forged cursor cannot tell whether
+    // another client has listed a job.
+    const auto id_prefixes = std::make_shared<std::vector<std::uint64_t>>();
+    if (!page.query.owner.empty()) id_prefixes->push_back(compute_record_digest(page.query.owner));
+    if (snapshot && std::ranges::includes(snapshot->id_prefixes, *id_prefixes))
+      return find_page(std::move(snapshot), callback);
+    is_lost = is_lost || snapshot;
     collect_snapshot(
-        page.query, std::nullopt, std::make_shared<std::vector<std::uint64_t>>(), max_bytes,
+        page.query, std::nullopt, id_prefixes, max_bytes,
         forward_errors<ListSnapshotPointer>(callback, std::bind_front(use_new_snapshot, is_lost)));
   };
   snapshot_digest ? snapshots_.fetch_snapshot(*snapshot_digest, use_snapshot)
@@ -279,8 +308,12 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
             }));
 }
 
-void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
+void JobListing::export_records(const std::string& owner, const std::string& cursor,
+                                std::size_t max_bytes,
                                 const ServiceCallback<RecordPage>& callback) {
+  PageQuery page{.query = {.order = JobOrder::kId}, .max_count = kMaxPageSize};
+  page.query.owner = owner;
+  if (!continue_page(cursor, page, callback)) return;
   // A solution record is read with its job. In the order of its own ID, an export could pass it
   // before it is written, and then find the job failed.
   const auto export_page = [callback](const Page& result) {

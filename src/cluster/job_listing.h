@@ -23,11 +23,12 @@ class JobListing {
 
   [[nodiscard]] ReplyPart select_reply_part(std::span<const JobId> ids,
                                             std::size_t max_bytes) const;
-  void resolve_job_id(const std::string& prefix, const ServiceCallback<std::string>& callback);
-  // `snapshot_digest` is that of the cursor.
-  void list_jobs(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
+  // An empty `owner` selects all jobs.
+  void resolve_job_id(const std::string& owner, const std::string& prefix,
+                      const ServiceCallback<std::string>& callback);
+  void list_jobs(JobQuery query, const std::string& cursor, std::size_t page_size,
                  std::size_t max_bytes, const ServiceCallback<JobPage>& callback);
-  void export_records(const PageQuery& page, std::size_t max_bytes,
+  void export_records(const std::string& owner, const std::string& cursor, std::size_t max_bytes,
                       const ServiceCallback<RecordPage>& callback);
 
  private:
@@ -37,6 +38,13 @@ class JobListing {
     std::optional<ListKey> last_key;  // Where the next page starts; absent on the last page.
   };
 
+  // Applies `text` to `page`, and returns it as a cursor. Returns std::nullopt, and passes an error
+  // to `callback`, if it is malformed.
+  std::optional<ListCursor> continue_page(const std::string& text, PageQuery& page,
+                                          const std::function<void(ServiceError)>& callback);
+  // `snapshot_digest` is that of the cursor.
+  void list_page(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
+                 std::size_t max_bytes, const ServiceCallback<JobPage>& callback);
   // Passes a snapshot of `id_prefixes` and the jobs after `previous_key` that have the tag and the
   // name of `query`.
   void collect_snapshot(const JobQuery& query, std::optional<ListKey> previous_key,

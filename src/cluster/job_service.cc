@@ -7,13 +7,16 @@
 #include <set>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "cluster/job_listing.h"
 #include "cluster/job_waiters.h"
+#include "cluster/owner_access.h"
 #include "cluster/replication/anti_entropy.h"
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/record_server.h"
 #include "cluster/scheduling/admission.h"
+#include "cluster/token_revocations.h"
 #include "jobs/record_import.h"
 
 namespace neroli {
@@ -127,7 +130,7 @@ class ReplicatedJobService final : public JobService {
   }
 
   void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) override {
-    listing_.resolve_job_id(prefix, callback);
+    listing_.resolve_job_id(/*owner=*/"", prefix, callback);
   }
 
   void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
@@ -177,10 +180,7 @@ class ReplicatedJobService final : public JobService {
 
   void list_jobs(JobQuery query, std::string cursor, std::size_t page_size, std::size_t max_bytes,
                  ServiceCallback<JobPage> callback) override {
-    PageQuery page{.query = std::move(query),
-                   .max_count = std::clamp<std::size_t>(page_size, 1, kMaxPageSize)};
-    if (const std::optional<ListCursor> start = continue_page(cursor, page, callback))
-      listing_.list_jobs(page, start->snapshot_digest, max_bytes, callback);
+    listing_.list_jobs(std::move(query), cursor, page_size, max_bytes, callback);
   }
 
   void cancel_jobs(const std::vector<std::string>& job_ids,
@@ -210,8 +210,31 @@ class ReplicatedJobService final : public JobService {
 
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
-    PageQuery page{.query = {.order = JobOrder::kId}, .max_count = kMaxPageSize};
-    if (continue_page(cursor, page, callback)) listing_.export_records(page, max_bytes, callback);
+    listing_.export_records(/*owner=*/"", cursor, max_bytes, callback);
+  }
+
+  JobAccess& get_owner_access(const std::string& owner) override {
+    CHECK(!owner.empty() && owner.size() <= kMaxOwnerBytes, "owner={:?} is invalid", owner);
+    std::unique_ptr<JobAccess>& access = owner_accesses_[owner];
+    if (!access) access = create_owner_access(context_, replicator_, listing_, *this, owner);
+    return *access;
+  }
+
+  void revoke_tokens(const std::vector<std::string>& token_digests,
+                     ServiceCallback<std::monostate> callback) override {
+    revocations_.revoke_tokens(token_digests, callback);
+  }
+
+  void adopt_revocations(const std::vector<std::string>& token_digests) override {
+    revocations_.adopt_revocations(token_digests);
+  }
+
+  [[nodiscard]] bool is_token_revoked(const std::string& token_digest) const override {
+    return revocations_.is_token_revoked(token_digest);
+  }
+
+  void read_revocation(const std::string& token_digest, ServiceCallback<bool> callback) override {
+    revocations_.read_revocation(token_digest, callback);
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
@@ -450,21 +473,6 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  // Applies `text` to `page`, and returns it as a cursor. Returns std::nullopt, and passes an error
-  // to `callback`, if it is malformed.
-  template <typename Callback>
-  std::optional<ListCursor> continue_page(const std::string& text, PageQuery& page,
-                                          const Callback& callback) {
-    if (text.empty()) return ListCursor{};
-    std::optional<ListCursor> cursor = parse_cursor(text);
-    if (cursor && (!cursor->snapshot_digest || page.query.is_sorted_by_result())) {
-      page.previous_key = cursor->key;
-      return cursor;
-    }
-    reject_argument(callback, "cursor is not the next_cursor of a page");
-    return std::nullopt;
-  }
-
   Environment& environment_;
   JobMetrics metrics_;
   std::unique_ptr<Gatherer> gatherer_;
@@ -482,6 +490,8 @@ class ReplicatedJobService final : public JobService {
   Admission admission_;
   JobReader reader_;
   JobListing listing_;
+  TokenRevocations revocations_{context_, replicator_};
+  std::map<std::string, std::unique_ptr<JobAccess>> owner_accesses_;
   std::map<NodeId, TimePoint> import_refusal_times_;  // The latest refusal that each node caused.
 };
 

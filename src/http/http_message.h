@@ -20,8 +20,7 @@ struct HttpRequest {
   std::string authorization;
   std::string media_type;  // Lowercase and without parameters.
   std::optional<std::string> idempotency_key;
-  std::string cluster_id;   // The cluster that the client expects. Empty: any.
-  std::string client_name;  // From its RequestAdmission.
+  std::string cluster_id;  // The cluster that the client expects. Empty: any.
   std::string body;
   // Stops if the client closes its side of the connection while it waits for the response.
   std::stop_token disconnect_token{};
@@ -60,7 +59,6 @@ struct RequestAdmission {
   std::size_t max_body_size = 0;
   // It is answered at once, and may use the connections that other requests must leave free.
   bool is_monitoring = false;
-  std::string client_name{};
 };
 using AdmissionResult = std::variant<RequestAdmission, HttpResponse>;
 

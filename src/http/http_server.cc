@@ -253,7 +253,6 @@ class Session : public std::enable_shared_from_this<Session> {
       const auto& admission = std::get<RequestAdmission>(result);
       if (!admission.is_monitoring) require_free_connections();
       max_body_size_ = admission.max_body_size;
-      request_.client_name = admission.client_name;
       reserve_body();
     } catch (const HttpError& error) {
       return send_error(error);

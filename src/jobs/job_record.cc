@@ -342,6 +342,15 @@ Record create_claim_record(const JobId& id, std::uint32_t term, std::int64_t sub
   return encode_record(std::move(fields), RecordState::kAbsent);
 }
 
+JobId compute_revocation_record_id(std::string_view token_digest) {
+  return compute_sha256(fmt::format("revoked_token:{}", token_digest));
+}
+
+Record create_revocation_record(std::string_view token_digest) {
+  return create_claim_record(compute_revocation_record_id(token_digest), /*term=*/1,
+                             /*submitted_at_us=*/0);
+}
+
 JobId compute_solution_record_id(const JobId& job_id) {
   return compute_sha256("proven_solution:" + encode_job_id(job_id));
 }

@@ -91,6 +91,11 @@ inline bool is_claim_record(const StoredRecord& record) {
   return record.version.state == RecordState::kAbsent;
 }
 
+// A revocation record has the form of a claim record, so that no list, count or export includes it.
+// No job has its ID, so nothing replaces it.
+JobId compute_revocation_record_id(std::string_view token_digest);
+Record create_revocation_record(std::string_view token_digest);
+
 // A solution record holds the proven solution of one job. It is complete from its creation and has
 // an ID of its own, so no change of the job's record can replace it.
 JobId compute_solution_record_id(const JobId& job_id);

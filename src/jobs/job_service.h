@@ -107,12 +107,14 @@ struct JobMetrics {
   std::uint64_t store_errors = 0;
 };
 
-// The job interface of one node. Every method is called on the event thread. Every callback runs
-// there exactly once, never inside the call, unless the node stops first. Destroy the service only
-// after the event loop and the executors have stopped.
-class JobService {
+// A node serves a client token for this long after a majority has shown no revocation of it.
+inline constexpr Duration kTokenLeaseDuration = std::chrono::seconds(1);
+
+// The operations on the jobs that one client can reach. Every method is called on the event thread.
+// Every callback runs there exactly once, never inside the call, unless the node stops first.
+class JobAccess {
  public:
-  virtual ~JobService() = default;
+  virtual ~JobAccess() = default;
 
   // Returns the jobs in input order once a majority has synced all of them. A batch that would
   // exceed a queue limit is refused as a whole, with refused_indices.
@@ -158,6 +160,16 @@ class JobService {
   // The pages together hold every job that was accepted before the first call.
   virtual void export_records(std::string cursor, std::size_t max_bytes,
                               ServiceCallback<RecordPage> callback) = 0;
+};
+
+// The job interface of one node, which reaches every job. Its methods have the same contract.
+// Destroy the service only after the event loop and the executors have stopped.
+class JobService : public JobAccess {
+ public:
+  // Returns an access for which only the jobs of `owner` exist. It lives as long as the service.
+  // Precondition: `owner` has 1 to kMaxOwnerBytes bytes.
+  virtual JobAccess& get_owner_access(const std::string& owner) = 0;
+
   // Adds the records of any cluster by merge_imported_record, and returns the count of their jobs.
   // Idempotent. Unfinished jobs are searched again. Refuses all if one contradicts a stored job.
   // Precondition: validate_record accepts each record.
@@ -166,6 +178,17 @@ class JobService {
   // The last step of an import: merges `records` on a majority as a driver's, without any check.
   virtual void write_records(std::vector<Record> records,
                              ServiceCallback<std::monostate> callback) = 0;
+
+  // Stores on a majority that the tokens with these digests are revoked forever. Idempotent.
+  virtual void revoke_tokens(const std::vector<std::string>& token_digests,
+                             ServiceCallback<std::monostate> callback) = 0;
+  // Applies these revocations on this node at once, and stores them as soon as it has a majority.
+  virtual void adopt_revocations(const std::vector<std::string>& token_digests) = 0;
+  // Returns true if this node knows of a revocation.
+  [[nodiscard]] virtual bool is_token_revoked(const std::string& token_digest) const = 0;
+  // Passes true for a revoked token. False means that no revocation was committed
+  // kTokenLeaseDuration before the call. It can run `callback` inside the call.
+  virtual void read_revocation(const std::string& token_digest, ServiceCallback<bool> callback) = 0;
 
   // Returns true if this node has caught up and follows a coordinator that has a ready majority.
   [[nodiscard]] virtual bool is_healthy() const = 0;

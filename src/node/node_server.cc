@@ -110,10 +110,13 @@ struct NodeServer::Parts final : RouterHost {
     derive_confirmation_tokens();
   }
 
-  [[nodiscard]] std::string authorize_request(const HttpRequest& request) const override {
-    std::optional<std::string> token_name = find_token_name(tokens, request.authorization);
-    if (find_token_name(confirmation_tokens, request.authorization)) token_name = kMainTokenName;
-    if (!token_name) {
+  [[nodiscard]] Principal authenticate_request(const HttpRequest& request) const override {
+    std::optional<Principal> principal = find_principal(tokens, request.authorization);
+    for (const std::string& token : confirmation_tokens) {
+      if (has_bearer_token(request.authorization, token))
+        principal = {kMainTokenName, Role::kAdmin};
+    }
+    if (!principal) {
       throw ApiError(ErrorCode::kUnauthorized,
                      "send the cluster's token in the header `Authorization: Bearer TOKEN`");
     }
@@ -124,14 +127,14 @@ struct NodeServer::Parts final : RouterHost {
                                  "describes cluster {}; {}",
                                  cluster_id, quote_text(request.cluster_id), kResizeAdvice));
     }
-    return std::move(*token_name);
+    return std::move(*principal);
   }
 
   [[nodiscard]] HttpResponse create_health_response() const override {
     return neroli::create_health_response(node, *http_server);
   }
-  [[nodiscard]] HttpResponse create_cluster_response() const override {
-    return neroli::create_cluster_response(node, *http_server);
+  [[nodiscard]] HttpResponse create_cluster_response(const Principal& principal) const override {
+    return neroli::create_cluster_response(node, *http_server, principal);
   }
   [[nodiscard]] HttpResponse create_metrics_response() const override {
     return neroli::create_metrics_response(node, *http_server);
@@ -148,13 +151,15 @@ struct NodeServer::Parts final : RouterHost {
       }
       credential_config = std::move(new_config);
     });
-    reload_credential("token", [&] { tokens[kMainTokenName] = read_api_token(config); });
+    reload_credential("token",
+                      [&] { tokens.valid_tokens[kMainTokenName] = {read_api_token(config)}; });
     reload_credential("client tokens", [&] {
       // A malformed line must not keep the token of a removed line valid.
       ApiTokens new_tokens = read_client_tokens(
           config, [](std::string_view error) { spdlog::error("SIGHUP: skipping {}", error); });
-      new_tokens.insert(tokens.extract(kMainTokenName));
+      new_tokens.valid_tokens.insert(tokens.valid_tokens.extract(kMainTokenName));
       tokens = std::move(new_tokens);
+      node.get_job_service().adopt_revocations(tokens.list_revoked_digests());
     });
     reload_credential("secret", [&] {
       secret = read_peer_secret(config);
@@ -171,9 +176,8 @@ struct NodeServer::Parts final : RouterHost {
   }
 
   void derive_confirmation_tokens() {
-    confirmation_tokens = {
-        {"with certificate", derive_confirmation_token(tokens, secret, certificate_files)},
-        {"without certificate", derive_confirmation_token(tokens, secret, {})}};
+    confirmation_tokens = {derive_confirmation_token(tokens, secret, certificate_files),
+                           derive_confirmation_token(tokens, secret, {})};
   }
 
   boost::asio::io_context io_context{1};
@@ -189,7 +193,7 @@ struct NodeServer::Parts final : RouterHost {
   ApiTokens tokens;
   std::string secret;
   CertificateFiles certificate_files;  // Empty without HTTPS.
-  ApiTokens confirmation_tokens;
+  std::vector<std::string> confirmation_tokens;
   std::unique_ptr<HttpHandler> router;
 };
 
@@ -207,6 +211,7 @@ void NodeServer::run_in_foreground() {
   parts_->bulk_executor.start_first_thread();
   node.start_protocols();
   if (!stop_signals) stop_signals.emplace(parts_->io_context, node);
+  node.get_job_service().adopt_revocations(parts_->tokens.list_revoked_digests());
   handle_each_signal(parts_->reload_signal.signals, [this] { parts_->reload_credentials(); });
   parts_->router = create_router({*parts_, node.get_job_service(), node.get_clock(),
                                   parts_->api_executor, parts_->bulk_executor,

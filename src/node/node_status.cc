@@ -178,7 +178,8 @@ HttpResponse create_health_response(const Node& node, const HttpServer& http_ser
       .create_response();
 }
 
-HttpResponse create_cluster_response(const Node& node, const HttpServer& http_server) {
+HttpResponse create_cluster_response(const Node& node, const HttpServer& http_server,
+                                     const Principal& principal) {
   const NodeOptions& options = node.get_options();
   const ClusterStatus status = node.get_job_service().get_cluster_status();
   Json nodes = Json::array();
@@ -193,8 +194,7 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
   Json workers = Json::array();
   for (const Worker& worker : status.workers)
     workers.push_back({{"id", worker.id}, {"address", worker.address}});
-  return create_json_response(
-      200, {{"cluster_id", format_cluster_id(options.config.cluster_id)},
+  Json body{{"cluster_id", format_cluster_id(options.config.cluster_id)},
             {"node_id", options.node_id},
             {"coordinator_id", status.coordinator_id ? Json(*status.coordinator_id) : Json()},
             {"is_healthy", find_health_fault(node, http_server) == nullptr},
@@ -204,7 +204,10 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"nodes", std::move(nodes)},
             {"awaited_node_ids", status.awaited_ids},
             {"workers", std::move(workers)},
-            {"useful_worker_count", status.useful_worker_count}});
+            {"token", {{"name", principal.name}, {"role", get_role_name(principal.role)}}}};
+  // It tells the size of other owners' jobs.
+  if (principal.role != Role::kDesigner) body["useful_worker_count"] = status.useful_worker_count;
+  return create_json_response(200, body);
 }
 
 HttpResponse create_metrics_response(const Node& node, const HttpServer& http_server) {

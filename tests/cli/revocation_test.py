@@ -37,6 +37,27 @@ class LocalRevocationTest(RevocationCase):
             list(executor.map(lambda name: self.run_cluster("revoke-token", name), names))
         self.assertEqual(list(map(self.count_refusing_nodes, tokens)), [3] * len(names))
 
+    def test_role_is_fixed_and_a_revoked_name_needs_a_confirmation(self):
+        token = self.run_cluster("add-token", "alice", "--role", "designer").stdout
+        self.assertEqual(self.run_cluster("add-token", "alice").stdout, token)
+        process = self.run_cluster("add-token", "alice", "--role", "admin", expected_status=2)
+        self.assertIn("revoke it first", process.stderr)
+        self.run_cluster("add-token", "a" * 129, "--role", "designer", expected_status=2)
+        self.add_token("bob")
+        self.run_cluster("revoke-token", "bob")
+        self.assertEqual(
+            self.run_cluster("list-tokens").stdout.split(),
+            ["admin", "main", "designer", "alice", "revoked", "bob"],
+        )
+        self.assertIn("--reuse-name", self.run_cluster("add-token", "bob", expected_status=2).stderr)
+        token = self.run_cluster("add-token", "bob", "--reuse-name").stdout.strip()
+        self.assertEqual(self.count_refusing_nodes(token), 0)
+
+    def test_unknown_role_is_no_admin(self):
+        token = self.add_token("alice")
+        self.write_file("main/client_tokens", f"alice {token} desinger\n")
+        self.assertIn("client_tokens:1", self.run_cluster("reload", expected_status=2).stderr)
+
     def test_comment_revokes_a_token_and_stays(self):
         token = self.add_token("alice")
         comment = "# " + self.read_file("client_tokens")
@@ -77,6 +98,44 @@ class ServiceRevocationTest(RevocationCase):
         wait_until(lambda: self.get_cluster_output("reload") == "", "every node confirms")
         self.assertEqual(self.count_refusing_nodes(old_token), 3)
         self.wait_until_healthy()
+
+
+class MissedRevocationTest(RevocationCase):
+    """The nodes run from copies of the cluster directory that keep the revoked token."""
+
+    def setUp(self):
+        super().setUp()
+        self.run_cluster("init", "--local", 3)
+        self.token = self.run_cluster("add-token", "alice", "--role", "designer").stdout.strip()
+        shutil.copytree(self.directory / "main", self.directory / "etc")
+
+    def start_node(self, node_id, directory="etc"):
+        options = ("--id", node_id, "--data-dir", self.directory / f"data-{node_id}")
+        return self.start_process("node", "--config", f"{directory}/cluster.toml", *options)
+
+    def test_nodes_that_are_paused_or_down_refuse_the_token_once_healthy(self):
+        processes = [self.start_node(node_id) for node_id in range(3)]
+        self.wait_until_healthy()
+        self.assertEqual(self.count_refusing_nodes(self.token), 0)
+        processes[2].send_signal(signal.SIGSTOP)
+        process = self.run_cluster("revoke-token", "alice", expected_status=3)
+        self.assertIn("no healthy node accepts the token", process.stderr)
+        processes[2].send_signal(signal.SIGCONT)
+        self.wait_until_healthy()
+        self.assertEqual(self.count_refusing_nodes(self.token), 3)
+        processes[1].kill()
+        processes[1].wait()
+        shutil.rmtree(self.directory / "data-1")
+        self.start_node(1)
+        self.wait_until_healthy()
+        self.assertEqual(self.count_refusing_nodes(self.token), 3)
+
+    def test_one_node_with_the_new_file_spreads_the_revocation_of_a_stopped_cluster(self):
+        self.assertIn("no majority", self.run_cluster("revoke-token", "alice").stderr)
+        for node_id, directory in enumerate(("main", "etc", "etc")):
+            self.start_node(node_id, directory)
+        self.wait_until_healthy()
+        wait_until(lambda: self.count_refusing_nodes(self.token) == 3, "every node refuses it")
 
 
 class OwnCertificateTest(RevocationCase):

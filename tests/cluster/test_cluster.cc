@@ -32,7 +32,7 @@ void ScriptedSearch::start_search(SearchRequest request) {
 
 std::optional<SearchProgress> ScriptedSearch::get_progress(const std::string& job_id) const {
   if (!searches_.contains(job_id)) return std::nullopt;
-  return SearchProgress{{kScriptedProgress}, kScriptedProgress, 1, ""};
+  return SearchProgress{{kScriptedProgress}, kScriptedProgress, 1, waiting_reason};
 }
 
 void ScriptedSearch::complete_search(const std::string& job_id) {

@@ -60,6 +60,7 @@ class ScriptedSearch final : public SearchService {
   SearchHost& get_host() { return host_; }
 
   std::optional<SearchProgress> logged_progress;  // Of every job.
+  std::string waiting_reason;                     // Of every search.
 
  private:
   struct Search {

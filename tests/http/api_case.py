@@ -44,6 +44,8 @@ OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for meth
 
 
 class ClusterTestCase(unittest.TestCase):
+    client_tokens = ""  # The text of that file.
+
     def start_cluster(self, node_count, *node_options, thread_count=1):
         """Starts one process per node and waits for their health. Later requests go to them."""
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -51,6 +53,7 @@ class ClusterTestCase(unittest.TestCase):
         self.http_ports = ports[1::2]
         self.token = os.urandom(16).hex()
         (directory / "token").write_text(self.token)
+        (directory / "client_tokens").write_text(self.client_tokens)
         (directory / "secret").write_text(os.urandom(16).hex())
         config = directory / "cluster.toml"
         config.write_text(

@@ -108,6 +108,7 @@ export function listJobDetails(job) {
   const details = [
     ["Puzzle", `${job.kind}, ${job.metric} metric`],
     ["Submitted", formatTime(job.submitted_at)],
+    ["Submitted by", job.submitted_by],
     ["Tag", formatOptional(job.tag, createTagLink)],
     ["Priority", job.priority],
     ["Time limit", formatOptional(job.max_seconds, (seconds) => `${seconds} s`)],

@@ -51,7 +51,8 @@ function describeFilter({ sort, order, tag, name, state, since, until, ...others
     until && `submitted until ${formatBound(until)}`,
     ...Object.entries(others).map(([key, value]) => `with ${key}=${value}`),
   ];
-  return conditions.filter(Boolean).join(", ") || "of the whole cluster";
+  const scope = document.body.dataset.role === "designer" ? "of yours" : "of the whole cluster";
+  return conditions.filter(Boolean).join(", ") || scope;
 }
 
 async function loadTable({ pack: packKey, ...filter }, signal) {

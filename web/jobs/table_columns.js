@@ -67,6 +67,7 @@ export const COLUMNS = [
     format: (message) => createElement("span", { class: "long-text" }, replaceOptionNames(message)),
   },
   { title: "Submitted", getValue: (row) => getListedJob(row)?.submitted_at, format: formatTime },
+  { title: "Submitted by", getValue: (row) => getListedJob(row)?.submitted_by },
   {
     title: "Start",
     getValue: (row) => getListedJob(row)?.start,

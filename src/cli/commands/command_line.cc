@@ -510,6 +510,12 @@ class CommandLineParser {
     for (CLI::App* app : {&add, &revoke}) {
       app->add_option("NAME", options_.cluster.token_name, "The token's name")->required();
     }
+    add.add_option("--role", options_.cluster.token_role,
+                   "A reader reads every job, a designer has only its own (default: admin)")
+        ->check(CLI::IsMember({"reader", "designer", "admin"}));
+    add.add_flag("--reuse-name", options_.cluster.reuses_token_name,
+                 "Confirm a revoked name, whose jobs a designer inherits");
+    add_command(parent, "list-tokens", run_cluster_list_tokens, "Show each token's name and role");
   }
 
   void add_cluster_commands() {

@@ -52,6 +52,7 @@ ExitStatus run_cluster_recover(const Options& options);
 ExitStatus run_cluster_reload(const Options& options);
 ExitStatus run_cluster_rotate(const Options& options);
 ExitStatus run_cluster_add_token(const Options& options);
+ExitStatus run_cluster_list_tokens(const Options& options);
 ExitStatus run_cluster_revoke_token(const Options& options);
 
 }  // namespace neroli::cli

@@ -1,11 +1,15 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+#include <thread>
+
 #include "base/errors.h"
 #include "cli/cluster_access.h"
 #include "cli/commands/commands.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
+#include "jobs/job_service.h"
 #include "node/api_tokens.h"
 #include "node/cluster_directory.h"
 
@@ -31,9 +35,31 @@ ExitStatus reload_credentials(const ManagedCluster& cluster, const Options& opti
              : ExitStatus::kUnavailable;
 }
 
-// Erases `token` under each of its names.
-void erase_token(ApiTokens& tokens, const std::string& token) {
-  std::erase_if(tokens, [&](const auto& entry) { return entry.second == token; });
+// Erases `token` under each of its names, and returns them.
+std::vector<std::string> erase_token(ApiTokens& tokens, const std::string& token) {
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : tokens.valid_tokens) {
+    if (entry.value == token) names.push_back(name);
+  }
+  for (const std::string& name : names) tokens.valid_tokens.erase(name);
+  return names;
+}
+
+// Tries each node once. Returns the cause if no majority has confirmed.
+std::optional<std::string> commit_revocation(const ClusterConfig& config,
+                                             const std::string& token_digest) {
+  try {
+    client::ClusterAccess access = create_cluster_access(config);
+    access.retry_timeout = {};
+    for (client::Endpoint& endpoint : access.endpoints) endpoint.accepts_expired_certificate = true;
+    client::FailoverClient(access).send_request(
+        {client::Method::kPost, "/v1/cluster/revocations",
+         client::Json{{"token_digests", client::Json::array({token_digest})}}.dump()},
+        [](const client::Json& body) { return body.contains("token_digests"); });
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
 }
 
 void rotate_main_token(const ManagedCluster& cluster) {
@@ -41,12 +67,12 @@ void rotate_main_token(const ManagedCluster& cluster) {
   validate_credentials(cluster);
   ApiTokens tokens = read_client_tokens(config);
   erase_token(tokens, read_api_token(config));
-  tokens[kNextTokenName] = generate_credential();
+  tokens.valid_tokens[kNextTokenName] = {generate_credential()};
   write_client_tokens(config, tokens);
   // The nodes accept the new token before a client can read it. One that cannot be reached must
   // not keep the old token valid on the others, and the final reload names it.
   create_launcher(cluster)->reload_nodes(select_nodes(config, {}));
-  write_credential(config.token_file, tokens.extract(kNextTokenName).mapped());
+  write_credential(config.token_file, tokens.valid_tokens.extract(kNextTokenName).mapped().value);
   write_client_tokens(config, tokens);
 }
 
@@ -82,29 +108,72 @@ ExitStatus run_cluster_rotate(const Options& options) {
 ExitStatus run_cluster_add_token(const Options& options) {
   const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   const ManagedCluster cluster = open_reloadable_cluster(options);
+  const std::string& name = options.cluster.token_name;
+  const std::optional<Role> role = parse_role(options.cluster.token_role);
   ApiTokens tokens = read_client_tokens(cluster.config);
-  const auto token = tokens.try_emplace(options.cluster.token_name, generate_credential()).first;
+  const auto [entry, is_new] = tokens.valid_tokens.try_emplace(
+      name, ApiToken{generate_credential(), role.value_or(Role::kAdmin)});
+  // A node that missed the change would keep the previous role.
+  if (role && role != entry->second.role) {
+    throw InputError(
+        fmt::format("the token {:?} has the role {}; revoke it first, or choose another name", name,
+                    get_role_name(entry->second.role)));
+  }
+  if (is_new && tokens.revoked_digests.contains(name) && !options.cluster.reuses_token_name) {
+    throw InputError(
+        fmt::format("a token named {:?} was revoked, and a new designer of that name would own its "
+                    "jobs; choose "
+                    "another name, or confirm this one with --reuse-name",
+                    name));
+  }
   write_client_tokens(cluster.config, tokens);
-  fmt::print("{}\n", token->second);
+  fmt::print("{}\n", entry->second.value);
   return reload_credentials(cluster, options);
+}
+
+ExitStatus run_cluster_list_tokens(const Options& options) {
+  const ApiTokens tokens = read_client_tokens(load_cluster_config(
+      std::filesystem::path(options.cluster.directory) / kClusterConfigFileName));
+  fmt::print("{:<8}  {}\n", get_role_name(Role::kAdmin), kMainTokenName);
+  for (const auto& [name, token] : tokens.valid_tokens)
+    fmt::print("{:<8}  {}\n", get_role_name(token.role), name);
+  for (const auto& [name, digests] : tokens.revoked_digests) {
+    if (!tokens.valid_tokens.contains(name)) fmt::print("{:<8}  {}\n", "revoked", name);
+  }
+  return ExitStatus::kSuccess;
 }
 
 ExitStatus run_cluster_revoke_token(const Options& options) {
   const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
   const ManagedCluster cluster = open_reloadable_cluster(options);
+  const std::string& name = options.cluster.token_name;
   ApiTokens tokens = read_client_tokens(cluster.config);
-  const auto entry = tokens.extract(options.cluster.token_name);
-  if (!entry) {
+  if (!tokens.valid_tokens.contains(name)) {
     throw InputError(fmt::format("{} has no token named {:?}",
-                                 get_client_tokens_path(cluster.config).string(),
-                                 options.cluster.token_name));
+                                 get_client_tokens_path(cluster.config).string(), name));
   }
-  erase_token(tokens, entry.mapped());
+  const std::string token = tokens.valid_tokens.at(name).value;
+  const std::string digest = compute_token_digest(token);
+  for (const std::string& erased_name : erase_token(tokens, token))
+    tokens.revoked_digests[erased_name].insert(digest);
   write_client_tokens(cluster.config, tokens);
-  if (entry.mapped() == read_api_token(cluster.config)) {
+  if (token == read_api_token(cluster.config)) {
     print_warning("that token is also the main token, which only `cluster rotate token` revokes");
   }
-  return reload_credentials(cluster, options);
+  std::optional<std::string> failure = commit_revocation(cluster.config, digest);
+  const ExitStatus exit_status = reload_credentials(cluster, options);
+  // The nodes can have had another main token before the reload.
+  if (failure) failure = commit_revocation(cluster.config, digest);
+  if (failure) {
+    print_warning(fmt::format(
+        "no majority has stored the revocation: {}. Until one runs and a node has the new "
+        "client_tokens, a node with the previous file accepts the token",
+        *failure));
+  } else if (exit_status != ExitStatus::kSuccess) {
+    std::this_thread::sleep_for(kTokenLeaseDuration);
+    print_warning("a majority has stored the revocation, so no healthy node accepts the token");
+  }
+  return exit_status;
 }
 
 }  // namespace neroli::cli
