@@ -26,6 +26,7 @@ struct SearchRequest {
   JobRank rank{};
   // The grant under which the job has started. The host releases it when the search ends.
   std::shared_ptr<AdmissionClaim> claim = nullptr;
+  std::string owner{};  // Only the jobs of one owner share a puzzle's tables.
 };
 
 // What a job that has outgrown one core asks for.

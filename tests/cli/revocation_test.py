@@ -49,7 +49,8 @@ class LocalRevocationTest(RevocationCase):
             self.run_cluster("list-tokens").stdout.split(),
             ["admin", "main", "designer", "alice", "revoked", "bob"],
         )
-        self.assertIn("--reuse-name", self.run_cluster("add-token", "bob", expected_status=2).stderr)
+        process = self.run_cluster("add-token", "bob", expected_status=2)
+        self.assertIn("--reuse-name", process.stderr)
         token = self.run_cluster("add-token", "bob", "--reuse-name").stdout.strip()
         self.assertEqual(self.count_refusing_nodes(token), 0)
 

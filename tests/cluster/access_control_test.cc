@@ -79,6 +79,7 @@ TEST(OwnerAccessTest, OnlyItsOwnerReusesAProvenSolution) {
   std::vector<JobSubmission> submissions = create_pack("held", 1);
   const Job job = get_value(submit_as_owner(cluster, "alice", submissions)).front();
   cluster.wait_for_search_count(1);
+  EXPECT_EQ(cluster.searches.front().request.owner, "alice");
   cluster.get_host(0).report_solution(job.id, {{"A", "L"}});
   cluster.simulator.run_for(1s);
   submissions.front().options.solution_only = true;

@@ -101,9 +101,9 @@ class TestCluster {
 
   // Calls an asynchronous method of JobService and runs the simulation until it has answered.
   template <typename Value, typename Method, typename... Arguments>
-  ServiceResult<Value> call_service(NodeId node, Method method, Arguments... arguments) {
+  ServiceResult<Value> call_service(NodeId node, const Method& method, Arguments&&... arguments) {
     const auto result = std::make_shared<std::optional<ServiceResult<Value>>>();
-    std::invoke(method, get_service(node), std::move(arguments)...,
+    std::invoke(method, get_service(node), std::forward<Arguments>(arguments)...,
                 [result](ServiceResult<Value> value) { result->emplace(std::move(value)); });
     if (*result) throw std::runtime_error("the callback ran inside the call");
     if (!simulator.run_until([&] { return result->has_value(); }, 60s)) {

@@ -188,7 +188,8 @@ void Scheduler::start_job(DrivenJob& job) {
                          .earlier_driver_count = fields.generation(),
                          .lost_driver_id = job.lost_driver_id,
                          .rank = job.rank,
-                         .claim = job.claim});
+                         .claim = job.claim,
+                         .owner = fields.owner()});
 }
 
 void Scheduler::hand_over_searches(std::function<void()> completion) {

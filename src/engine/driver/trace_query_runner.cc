@@ -61,6 +61,7 @@ struct TraceQueryRunner::Work {
                       find_layer_reduction(*puzzle, state));
     }
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
+    query.set_owner(context.invite.owner());
     for (const wire::TraceLayer& layer : state.trace_layers())
       history_ids[layer.step()] = get_history_id(state, layer.step());
     query.set_attempt_id(context.invite.attempt_id());

@@ -122,6 +122,7 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
   invite.set_driver_boot_id(environment_.boot_id);
   invite.set_attempt_number(++attempt_count_);
   invite.set_canonical_puzzle(request.canonical_puzzle);
+  invite.set_owner(request.owner);
   encode_options(request.options, *invite.mutable_options());
   invite.set_driver_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   invite.set_negated_priority(request.rank.scheduling_class.negated_priority);
@@ -466,8 +467,8 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   if (disk_watchdog_.is_hung()) return reply({});
   const wire::FindKeys& query = call.find_keys();
   const std::shared_ptr<MemberJob> job = get_job(call.job_id());
-  job->prepared =
-      resources_.puzzles->prepare_puzzle(query.canonical_puzzle(), resources_.memory_accountant);
+  job->prepared = resources_.puzzles->prepare_puzzle(query.canonical_puzzle(), query.owner(),
+                                                     resources_.memory_accountant);
   const auto answer = std::make_shared<wire::FindKeysReply>();
   const auto member = members_.find(query.attempt_id());
   answer->set_is_behind(member != members_.end() &&

@@ -18,11 +18,12 @@ const ComponentHashFunction& PreparedPuzzle::get_hash_function() {
 }
 
 std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& canonical_puzzle,
+                                                            const std::string& owner,
                                                             const MemoryAccountant& accountant) {
   const std::scoped_lock lock(mutex_);
   if (!table_budget_) table_budget_ = create_table_budget(accountant);
   std::erase_if(puzzles_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<PreparedPuzzle>& entry = puzzles_[canonical_puzzle];
+  std::weak_ptr<PreparedPuzzle>& entry = puzzles_[{owner, canonical_puzzle}];
   std::shared_ptr<PreparedPuzzle> prepared = entry.lock();
   if (!prepared)
     entry = prepared = std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant,

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include "puzzle/component_hash.h"
 #include "search/bounds/bound_catalog.h"
 #include "search/representation_catalog.h"
@@ -36,7 +37,8 @@ struct PreparedPuzzle {
   std::optional<ComponentHashFunction> hash_function_;
 };
 
-// Lets all users of one puzzle on a node share its representations' tables. Thread-safe.
+// Lets one owner's searches of one puzzle on a node share its representations' tables. The time
+// that this saves would tell another owner that the puzzle is being searched. Thread-safe.
 class PuzzleCache {
  public:
   // Tables spill to any `file_system`, which must outlive the puzzles.
@@ -44,13 +46,14 @@ class PuzzleCache {
 
   // Throws InputError if `canonical_puzzle` is invalid.
   std::shared_ptr<PreparedPuzzle> prepare_puzzle(const std::string& canonical_puzzle,
+                                                 const std::string& owner,
                                                  const MemoryAccountant& accountant);
 
  private:
   FileSystem* file_system_;
   std::mutex mutex_;
   std::optional<MemoryAccountant> table_budget_;
-  std::map<std::string, std::weak_ptr<PreparedPuzzle>> puzzles_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<PreparedPuzzle>> puzzles_;
 };
 
 }  // namespace neroli

@@ -20,8 +20,8 @@ class StepperPoolTest : public ::testing::Test {
 
   MemoryAccountant accountant_{90 << 20};
   std::shared_ptr<StepperInventory> inventory_ = std::make_shared<StepperInventory>(accountant_);
-  std::shared_ptr<PreparedPuzzle> puzzle_ =
-      PuzzleCache().prepare_puzzle(serialize_puzzle(read_workload("small-parking")), accountant_);
+  std::shared_ptr<PreparedPuzzle> puzzle_ = PuzzleCache().prepare_puzzle(
+      serialize_puzzle(read_workload("small-parking")), /*owner=*/"", accountant_);
   std::deque<StepperPool> pools_;
 };
 
