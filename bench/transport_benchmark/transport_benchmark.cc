@@ -47,7 +47,8 @@ class NodePair {
     TcpNetworkOptions options;
     options.node_id = node_id;
     options.boot_id = 1;
-    options.addresses = {ports_[0].get_address(), ports_[1].get_address()};
+    options.addresses = {{0, ports_[0].get_address()}, {1, ports_[1].get_address()}};
+    options.configuration = create_initial_configuration(2);
     return create_tcp_network(io_context, options);
   }
 

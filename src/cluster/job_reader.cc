@@ -114,7 +114,7 @@ void JobReader::gather_progress(const std::vector<Job>& jobs,
   std::vector<NodeId> driver_ids;
   for (const Job& job : jobs) {
     if (!job.driver_id || job.driver_id == context_.environment.node_id ||
-        job.driver_id >= context_.environment.get_node_count()) {
+        !context_.environment.configuration->contains(*job.driver_id)) {
       continue;
     }
     if (!job_ids_by_driver.contains(*job.driver_id)) driver_ids.push_back(*job.driver_id);

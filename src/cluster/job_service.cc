@@ -272,12 +272,13 @@ class ReplicatedJobService final : public JobService {
     return replica_.is_ready() && !anti_entropy_.may_be_superseded() &&
            membership_.get_coordinator_id() &&
            membership_.get_state(environment_.node_id) != NodeState::kDead &&
-           membership_.list_nodes(NodeState::kReady).size() >= get_majority_size(environment_);
+           membership_.has_quorum(NodeState::kReady);
   }
 
   [[nodiscard]] ClusterStatus get_cluster_status() const override {
     ClusterStatus status{membership_.get_coordinator_id(), membership_.get_ballot().term, {}};
-    for (const NodeId node : list_all_nodes(environment_)) {
+    status.configuration = environment_.configuration;
+    for (NodeId node = 0; node < status.configuration->get_next_node_id(); ++node) {
       const NodeState state = membership_.get_state(node);
       status.nodes.push_back({state != NodeState::kDead, state == NodeState::kReady});
     }

@@ -28,11 +28,10 @@ void ListSnapshots::store_snapshot(const ListSnapshotPointer& snapshot,
   insert_snapshot(snapshot);
   wire::ListSnapshotRequest request;
   encode_list_snapshot(*snapshot, *request.mutable_store());
-  const std::size_t majority_size = get_majority_size(context_.environment);
   context_.gatherer.gather_replies(
       {GatherService::kListSnapshots, list_all_nodes(context_.environment),
        request.SerializeAsString(), kSnapshotTimeout,
-       [=](const GatherReplies& replies) { return replies.size() >= majority_size; }},
+       std::bind_front(&has_quorum_replied, context_.environment.configuration)},
       [completion = std::move(completion)](const GatherReplies&) { completion(); });
 }
 
@@ -54,7 +53,7 @@ void ListSnapshots::fetch_snapshot(
       [this, snapshot, callback = std::move(callback)](const GatherReplies& replies) {
         if (*snapshot) insert_snapshot(*snapshot);
         callback(*snapshot,
-                 !*snapshot && replies.size() >= get_majority_size(context_.environment));
+                 !*snapshot && has_quorum_replied(context_.environment.configuration, replies));
       });
 }
 

@@ -82,7 +82,8 @@ struct NodeStatus {
 struct ClusterStatus {
   std::optional<NodeId> coordinator_id;
   std::uint64_t term = 0;
-  std::vector<NodeStatus> nodes;  // Indexed by NodeId.
+  std::vector<NodeStatus> nodes;  // Indexed by NodeId. A removed node is not live.
+  ConfigurationPointer configuration{};
   std::vector<Worker> workers{};  // The live ones.
   // How many workers, beside the live nodes, would shorten the current large jobs.
   std::size_t useful_worker_count = 0;

@@ -59,6 +59,7 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
   std::optional<NodeId> unreadable_id;
   for (NodeId node_id = 0; node_id < situation.nodes.size(); ++node_id) {
     const NodeCondition& node = situation.nodes[node_id];
+    if (node.is_removed) continue;
     if (can_run_job(situation, node)) {
       absent_count += node.absence_time >= kAbsentNodeTimeout ? 1 : 0;
       continue;
@@ -70,7 +71,8 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
   }
   // The other nodes may have failed only because they were too small to replace that one.
   const NodeId named_id = unreadable_id.value_or(situation.driver_id);
-  const std::size_t node_count = situation.nodes.size();
+  const std::size_t node_count =
+      std::ranges::count(situation.nodes, false, &NodeCondition::is_removed);
   const std::string cause = fmt::format(
       "{} of {} nodes cannot {} (node {}: {})", failed_count, node_count,
       unreadable_id ? "continue the search" : "store the positions that exceed their memory",
@@ -99,7 +101,9 @@ RecoveryDecision decide_without_memory(const RecoverySituation& situation) {
   bool is_stopping = false;
   for (NodeId node_id = 0; node_id < situation.nodes.size(); ++node_id) {
     const NodeCondition& node = situation.nodes[node_id];
-    if (!has_memory(situation, node) || (node.storage_fault && situation.fallback_delay)) continue;
+    if (node.is_removed || !has_memory(situation, node) ||
+        (node.storage_fault && situation.fallback_delay))
+      continue;
     awaited_ids.push_back(node_id);
     is_stopping |= node.is_stopping;
   }

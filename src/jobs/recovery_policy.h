@@ -25,6 +25,7 @@ struct NodeCondition {
   bool is_stopping = false;  // Its process is about to end.
   std::optional<StorageFault> storage_fault = std::nullopt;
   Duration absence_time{};  // For which it has been down or unready.
+  bool is_removed = false;  // From the configuration. Such an element only fills a gap in the IDs.
 };
 
 struct RecoverySituation {

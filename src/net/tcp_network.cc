@@ -62,7 +62,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
                  .counters = counters_,
                  .cluster_id = options_.cluster_id,
                  .handshake_timeout = options_.handshake_timeout},
-        roster_(options_.addresses.size()),
+        roster_(options_.configuration),
         neighbor_timer_(io_context) {
     listener_.start_accepting([this](TcpSocket socket) { accept_socket(std::move(socket)); });
     connect_neighbors();
@@ -157,7 +157,11 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   }
 
   [[nodiscard]] std::optional<NetworkAddress> find_address(NodeId peer_id) const {
-    if (peer_id < options_.addresses.size()) return options_.addresses[peer_id];
+    if (const ConfiguredNode* node = roster_.get_configuration().find_node(peer_id)) {
+      const auto address = options_.addresses.find(peer_id);
+      return address != options_.addresses.end() ? address->second
+                                                 : parse_network_address(node->peer_address);
+    }
     const Worker* const worker = roster_.find_worker(peer_id);
     if (worker == nullptr) return std::nullopt;
     return parse_network_address(worker->address);
@@ -218,7 +222,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   // If one more socket would exceed the limit, closes that of a worker that is not listed, or else
   // an unidentified one, or else that of a listed worker.
   void enforce_socket_limit() {
-    const std::size_t node_count = options_.addresses.size();
+    const std::size_t node_count = roster_.get_configuration().get_nodes().size();
     const std::size_t max_count =
         node_count + std::min(std::max(options_.preferred_additional_socket_count,
                                        roster_.get_workers().size() + kSpareInboundCount),
@@ -230,7 +234,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     for (const auto& [peer_id, peer] : peers_) {
       if (peer.state == LinkState::kClosed) continue;
       ++socket_count;
-      if (peer_id >= node_count)
+      if (!roster_.get_configuration().contains(peer_id))
         (roster_.find_position(peer_id) ? listed_id : unlisted_id) = peer_id;
     }
     if (socket_count < max_count) return;
@@ -284,9 +288,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
         std::min(hello.receiver, options_.node_id) >= kMinWorkerId) {
       return take_inbound_connection(connection)->close_socket();
     }
-    const bool is_valid_id =
-        hello.sender < options_.addresses.size() || hello.sender >= kMinWorkerId;
-    if (hello.receiver != options_.node_id || hello.sender == options_.node_id || !is_valid_id ||
+    // An unlisted node is accepted: either it or this one has an older configuration.
+    if (hello.receiver != options_.node_id || hello.sender == options_.node_id ||
         hello.sender != peer_id.value_or(hello.sender)) {
       throw CorruptDataError(
           fmt::format("unexpected hello from node {} to node {}: check the peer addresses",

@@ -4,13 +4,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "net/network_address.h"
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
 
 namespace boost::asio {
 class io_context;
@@ -18,15 +18,14 @@ class io_context;
 
 namespace neroli {
 
-// Each start of a worker draws its ID from here to the greatest NodeId.
-inline constexpr NodeId kMinWorkerId = NodeId{1} << 16;
-
 struct TcpNetworkOptions {
   NodeId node_id = 0;
   BootId boot_id = 0;
   std::uint64_t cluster_id = 0;
   std::string secret;
-  std::vector<NetworkAddress> addresses;       // Of the nodes, indexed by NodeId.
+  // The nodes of cluster.toml. These addresses take precedence over those of a roster.
+  std::map<NodeId, NetworkAddress> addresses;
+  ConfigurationPointer configuration;          // Of the first roster.
   std::optional<NetworkAddress> bind_address;  // Required of a worker.
   std::optional<int> listener_descriptor;
   // Counts the queued messages. A connection fails when a message does not fit, and its queue

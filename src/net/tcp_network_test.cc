@@ -57,7 +57,8 @@ class TcpNetworkTest : public ::testing::Test {
     options.cluster_id = kClusterId;
     options.secret = kSecret;
     options.handshake_timeout = std::chrono::minutes(5);
-    for (const ReservedPort& port : ports_) options.addresses.push_back(port.get_address());
+    for (NodeId id = 0; id < ports_.size(); ++id) options.addresses[id] = ports_[id].get_address();
+    options.configuration = create_initial_configuration(ports_.size());
     return options;
   }
 
@@ -307,7 +308,7 @@ TEST_F(TcpNetworkTest, DialOfTheWorkerThatHadTheAddressIsNoRejection) {
   options.bind_address = port.get_address();
   const TestNode& worker = start_node(options);
   node.network->set_roster(
-      Roster(ports_.size(), {{kMinWorkerId, format_network_address(port.get_address())}}));
+      Roster(options.configuration, {{kMinWorkerId, format_network_address(port.get_address())}}));
   node.send_message(kMinWorkerId, "for the previous process");
   ASSERT_TRUE(wait_until([&] { return std::ranges::count(node.disconnects, kMinWorkerId) > 0; }));
   EXPECT_THAT(worker.messages, IsEmpty());
@@ -341,7 +342,7 @@ TEST_F(TcpNetworkTest, ListedWorkersExceedThePreferredSocketCount) {
     workers.push_back({static_cast<NodeId>(kMinWorkerId + workers.size()),
                        format_network_address(port.get_address())});
   }
-  node.network->set_roster(Roster(ports_.size(), workers));
+  node.network->set_roster(Roster(options.configuration, workers));
   for (const Worker& worker : workers) {
     TcpNetworkOptions worker_options = create_options(worker.id);
     worker_options.bind_address = parse_network_address(worker.address);

@@ -113,6 +113,17 @@ std::string read_credential(const std::filesystem::path& path) {
 
 }  // namespace
 
+ConfigurationPointer create_configuration(const ClusterConfig& config) {
+  std::vector<ConfiguredNode> nodes;
+  nodes.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) {
+    nodes.push_back({node.id, node.machine, format_network_address(node.peer_address),
+                     format_network_address(node.http_address)});
+  }
+  return std::make_shared<Configuration>(0, ResizePhase::kStable, std::move(nodes),
+                                         config.nodes.size());
+}
+
 std::string generate_cluster_nonce(std::size_t node_count) {
   return generate_random_hex(16) + format_nonce_suffix(node_count);
 }

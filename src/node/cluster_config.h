@@ -8,7 +8,7 @@
 
 #include "net/certificate.h"
 #include "net/network_address.h"
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
 
 namespace neroli {
 
@@ -51,6 +51,8 @@ struct ClusterConfig {
   // Clients trust the certificates in this file, and verify the host of http_address.
   std::filesystem::path http_ca_file;
 };
+
+ConfigurationPointer create_configuration(const ClusterConfig& config);
 
 // Returns a new value of `cluster_nonce`, which is valid only with `node_count` nodes.
 std::string generate_cluster_nonce(std::size_t node_count);

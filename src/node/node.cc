@@ -40,8 +40,9 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   options.cluster_id = node_options.config.cluster_id;
   options.secret = read_peer_secret(node_options.config);
   for (const NodeConfig& node : node_options.config.nodes) {
-    options.addresses.push_back(node.peer_address);
+    options.addresses[node.id] = node.peer_address;
   }
+  options.configuration = environment.configuration;
   const NetworkAddress own_address = node_options.worker_address
                                          ? *node_options.worker_address
                                          : options.addresses.at(options.node_id);
@@ -75,6 +76,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
     minimize_allocator_overhead();
   }
   environment_.boot_id = random_generator_() | 1U;
+  environment_.configuration = create_configuration(options_.config);
   environment_.memory_accountant = create_memory_accountant(
       options_.memory_limit_bytes, options_.thread_count, options_.config.nodes.size());
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
@@ -88,12 +90,10 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   }
 
   environment_.node_id = options_.node_id;
-  for (const NodeConfig& node : options_.config.nodes)
-    environment_.machines.push_back(node.machine);
   environment_.has_only_loopback_links = std::ranges::all_of(
       options_.config.nodes,
       [](const NodeConfig& node) { return is_loopback_host(node.peer_address.host); });
-  environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
+  environment_.roster = std::make_shared<Roster>(environment_.configuration);
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
   environment_.max_worker_count = compute_descriptor_budget(options_).worker_count;
   environment_.shutdown_token = shutdown_source_.get_token();

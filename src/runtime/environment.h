@@ -71,7 +71,7 @@ class Network {
   virtual void send_message(NodeId receiver, Channel channel, std::string message) = 0;
   // Opens the connection before its first message, if it is not open.
   virtual void connect_peer(NodeId peer) = 0;
-  // Replaces the workers' addresses. A worker that is not listed counts as refusing connections.
+  // Replaces the addresses. A machine that is not listed counts as refusing connections.
   virtual void set_roster(const Roster& roster) = 0;
   virtual void set_message_handler(Channel channel, MessageHandler handler) = 0;
   // Runs when a connection is refused, reset or timed out. A cut link can stay silent for long.
@@ -101,6 +101,7 @@ class Executor {
   [[nodiscard]] virtual std::uint64_t get_completed_count() const = 0;
 };
 
+class Configuration;
 class PeerHealth;
 
 // What this node's searches report to monitoring. Only the event thread uses it.
@@ -119,8 +120,10 @@ struct SearchMetrics {
 struct Environment {
   NodeId node_id = 0;
   BootId boot_id = 0;
-  std::vector<std::string> machines;     // The failure domain of every node, indexed by NodeId.
-  std::shared_ptr<const Roster> roster;  // The membership protocol replaces it.
+  // The membership protocol replaces both.
+  std::shared_ptr<const Configuration> configuration;
+  std::shared_ptr<const Roster> roster;
+  bool may_bootstrap = true;             // False if the cluster is known to have started.
   bool has_only_loopback_links = false;  // All nodes are on this machine.
   std::string worker_address;            // Empty on a node.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
@@ -131,6 +134,8 @@ struct Environment {
   std::stop_token shutdown_token;  // Tells background work that the node is stopping.
   SearchMetrics search_metrics;
   std::function<std::uint64_t()> generate_random;
+  // Optional. Runs when this node learns that the configuration omits it. The process must end.
+  std::function<void()> on_removal;
   std::function<std::uint64_t()> get_peak_memory_bytes;  // Peak resident memory of the process.
 
   Clock* clock = nullptr;
@@ -141,8 +146,9 @@ struct Environment {
   Executor* record_executor = nullptr;   // One thread, for the job store.
   FileSystem* file_system = nullptr;
 
-  [[nodiscard]] std::size_t get_node_count() const { return machines.size(); }
-  [[nodiscard]] bool is_worker() const { return node_id >= get_node_count(); }
+  // Includes the nodes that do not vote. Node IDs can exceed it.
+  [[nodiscard]] std::size_t get_node_count() const;
+  [[nodiscard]] bool is_worker() const { return !worker_address.empty(); }
 };
 
 // Destroys `object` on a compute thread, because freeing much memory takes long.

@@ -7,9 +7,9 @@
 
 namespace neroli {
 
-// Nodes form a grid: node i is in row i / column_count and column i % column_count. A node keeps
-// connections open to its row and its column, and protocols prefer those links. A small cluster is
-// one row, that is, a full mesh.
+// Nodes form a grid: position i is in row i / column_count and column i % column_count. A node
+// keeps connections open to its row and its column, and protocols prefer those links. A small
+// cluster is one row, that is, a full mesh.
 std::size_t get_grid_column_count(std::size_t node_count);
 
 // Returns the other nodes in the row and the column of `node_id`.

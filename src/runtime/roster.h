@@ -6,7 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
 
 namespace neroli {
 
@@ -19,12 +19,13 @@ struct Worker {
   bool operator==(const Worker&) const = default;
 };
 
-// Gives each machine a position in one grid: first the nodes, at their IDs, then the workers. Two
+// Gives each machine a position in one grid: first the nodes, by ID, then the workers. Two
 // machines can have different rosters, and only speed depends on their agreement.
 class Roster {
  public:
-  explicit Roster(std::size_t node_count, std::vector<Worker> workers = {});
+  explicit Roster(ConfigurationPointer configuration, std::vector<Worker> workers = {});
 
+  [[nodiscard]] const Configuration& get_configuration() const { return *configuration_; }
   // Returns the number of positions, vacant ones included.
   [[nodiscard]] std::size_t get_size() const { return node_count_ + workers_.size(); }
   // Element i has the position node_count + i.
@@ -44,10 +45,14 @@ class Roster {
   [[nodiscard]] std::vector<NodeId> list_relays(NodeId first_id, NodeId second_id) const;
 
  private:
+  ConfigurationPointer configuration_;
   std::size_t node_count_;
   std::vector<Worker> workers_;
   std::unordered_map<NodeId, NodeId> worker_positions_;
 };
+
+// Returns the neighbors of node `id` in the grid of the nodes alone, or none if it is not a node.
+std::vector<NodeId> list_node_neighbors(const Configuration& configuration, NodeId id);
 
 // Returns the failure domain of a node or a worker; that of a worker is the host of its address.
 std::string get_machine_name(const Environment& environment, NodeId id);

@@ -130,12 +130,12 @@ TEST(BootRecordTest, NewStoreOutranksEveryLaterBootOfTheOldStoreWhateverTheClock
 }
 
 TEST(BootRecordTest, TallyRejectsASenderThatALaterReplyOrTheLocalTableOutranks) {
-  BootTable table(3);
+  BootTable table;
   for (NodeId node = 0; node < 3; ++node) table.set_record(node, {1, 1});
   BootRecordTally tally(table);
   tally.add_reply(0, {});
   tally.add_reply(1, {});
-  EXPECT_EQ(tally.count_current({0, 1}), 2);
+  EXPECT_EQ(tally.list_current({0, 1}), (std::vector<NodeId>{0, 1}));
 
   wire::RecordReply reply;
   table.set_record(0, {2, 0});
@@ -143,7 +143,7 @@ TEST(BootRecordTest, TallyRejectsASenderThatALaterReplyOrTheLocalTableOutranks) 
   *reply.mutable_boot_records() = table.encode_records();
   tally.add_reply(2, reply);
   EXPECT_TRUE(tally.is_superseded(0));
-  EXPECT_EQ(tally.count_current({0, 1, 2}), 2);
+  EXPECT_EQ(tally.list_current({0, 1, 2}), (std::vector<NodeId>{1, 2}));
 
   table.set_record(1, {1, 2});
   tally.merge_table(table);

@@ -59,7 +59,7 @@ class CatchUpTest : public testing::Test {
                                         timeout);
   }
 
-  ReplicaState read_state(NodeId node) { return load_store(cluster_.get_store(node), 3).state; }
+  ReplicaState read_state(NodeId node) { return load_store(cluster_.get_store(node)).state; }
 
   // Starts all nodes, node 0 on an unmarked copy of its store, whose load takes 30 s.
   void expect_wait_for_restored_store(const std::string& job_id) {
@@ -84,7 +84,7 @@ class CatchUpTest : public testing::Test {
       cluster_.simulator.crash_node(node);
       ReplicaState state = read_state(node);
       state.boot_table.set_record(1, {state.boot_table.get_record(1).store_number + 1, 0});
-      const StoreDigests digests{load_store(cluster_.get_store(node), 3).index.get_root_digest()};
+      const StoreDigests digests{load_store(cluster_.get_store(node)).index.get_root_digest()};
       apply_update(cluster_.get_store(node), {state, {}, {}, digests});
       cluster_.simulator.start_node(node);
     }

@@ -19,7 +19,7 @@ class StoreFaultTest : public testing::Test {
 
   bool has_complete_history(NodeId node) {
     MemoryRecordStore copy = cluster_.get_store(node);
-    return load_store(copy, 3).state.has_complete_history;
+    return load_store(copy).state.has_complete_history;
   }
 
   TestCluster cluster_{3};

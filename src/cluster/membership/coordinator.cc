@@ -143,7 +143,8 @@ void Coordinator::send_heartbeat() {
   schedule_heartbeat(last_heartbeat_time_ + kHeartbeatInterval);
 
   const wire::MembershipRequest request = create_heartbeat();
-  const auto round = std::make_shared<Round>(Round{sequence_, last_heartbeat_time_, roster_id_});
+  const auto round = std::make_shared<Round>(
+      Round{sequence_, last_heartbeat_time_, roster_id_, environment_.configuration});
   const std::weak_ptr<Coordinator> weak_self = weak_from_this();
   gatherer_.gather_replies({.service = GatherService::kMembership,
                             .targets = environment_.roster->list_ids(),
@@ -172,11 +173,11 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
   if (message.is_accepted() && round.roster_id == roster_id_ && message.roster_id() != roster_id_) {
     sends_roster_ = true;
   }
-  if (message.is_accepted() && node < environment_.get_node_count() &&
-      ++round.follower_count >= get_majority_size(environment_)) {
-    majority_sequence_ = std::max(majority_sequence_, round.sequence);
+  if (message.is_accepted() && majority_sequence_ < round.sequence) {
+    round.follower_ids.push_back(node);
+    if (round.configuration->is_quorum(round.follower_ids)) majority_sequence_ = round.sequence;
   }
-  if (node < environment_.get_node_count()) {
+  if (environment_.configuration->contains(node)) {
     queue_limits_[node] = message.max_queued_bytes();
     sends_capacities_ |=
         std::exchange(capacities_[node], message.capacity_bytes()) != message.capacity_bytes() ||

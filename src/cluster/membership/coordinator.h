@@ -93,7 +93,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
     std::uint64_t sequence = 0;
     TimePoint start_time;
     std::uint64_t roster_id = 0;
-    std::size_t follower_count = 0;
+    ConfigurationPointer configuration;
+    std::vector<NodeId> follower_ids{};
   };
 
   void schedule_heartbeat(TimePoint time);
@@ -119,7 +120,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   std::map<NodeId, std::uint64_t> queue_limits_;  // The last max_queued_bytes of each node.
   // For Heartbeat.capacities. A node's own report replaces what others know of it.
   std::vector<std::uint64_t> capacities_ =
-      std::vector<std::uint64_t>(environment_.get_node_count());
+      std::vector<std::uint64_t>(environment_.configuration->get_next_node_id());
   std::uint64_t sent_capacity_sum_ = 0;
   bool sends_capacities_ = true;
   // Both have an entry for each node and each of workers_.

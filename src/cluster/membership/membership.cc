@@ -50,7 +50,6 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
       metrics_(metrics),
       listener_(std::move(listener)),
       view_(environment.get_node_count(), NodeState::kDead),
-      next_hint_times_(environment.get_node_count(), TimePoint::min()),
       campaign_interval_(is_full_mesh(environment) ? kMinCampaignInterval : kMaxCampaignInterval) {
   gatherer.set_handler(GatherService::kMembership,
                        [this](NodeId origin, const std::string& payload, const auto& reply) {
@@ -61,7 +60,7 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
     schedule_campaign({});
     return;
   }
-  view_[environment.node_id] = NodeState::kLive;
+  view_[environment.configuration->find_position(environment.node_id).value()] = NodeState::kLive;
   environment.network->add_disconnect_handler([this](NodeId peer) { handle_disconnect(peer); });
   // In a small cluster every node campaigns at once: it either completes the majority, or makes the
   // coordinator send a heartbeat.
@@ -107,7 +106,7 @@ std::vector<NodeId> Membership::list_search_machines() const {
 
 std::vector<NodeId> Membership::list_nodes(NodeState min_state) const {
   std::vector<NodeId> nodes = list_all_nodes(environment_);
-  std::erase_if(nodes, [&](NodeId node) { return view_[node] < min_state; });
+  std::erase_if(nodes, [&](NodeId node) { return get_state(node) < min_state; });
   return nodes;
 }
 
@@ -215,7 +214,7 @@ void Membership::set_roster(std::uint64_t roster_id, std::vector<Worker> workers
     view.push_back(worker == Worker{} ? NodeState::kDead : get_state(worker.id));
   view_ = std::move(view);
   roster_id_ = roster_id;
-  environment_.roster = std::make_shared<Roster>(environment_.get_node_count(), std::move(workers));
+  environment_.roster = std::make_shared<Roster>(environment_.configuration, std::move(workers));
   environment_.network->set_roster(*environment_.roster);
 }
 
@@ -235,16 +234,18 @@ void Membership::set_view(std::vector<NodeState> view) {
 // whether the peer is gone.
 void Membership::handle_disconnect(NodeId peer) {
   const std::size_t node_count = environment_.get_node_count();
-  if (peer >= node_count || view_[peer] == NodeState::kDead || !get_coordinator_id()) return;
+  const std::optional<NodeId> position = environment_.configuration->find_position(peer);
+  if (!position || view_[*position] == NodeState::kDead || !get_coordinator_id()) return;
   // A link that refuses every connection would otherwise turn each check into the next hint.
   const TimePoint now = environment_.clock->get_time();
-  if (now < next_hint_times_[peer]) return;
+  if (next_hint_times_.contains(peer) && now < next_hint_times_[peer]) return;
   next_hint_times_[peer] = now + kHintInterval;
   if (coordinator_) return coordinator_->request_heartbeat();
 
   if (peer == coordinator_id_) {
     if (check_timer_) return;
-    const auto rank = static_cast<int>(get_rank(list_grid_neighbors(peer, node_count)));
+    const auto rank =
+        static_cast<int>(get_rank(list_node_neighbors(*environment_.configuration, peer)));
     check_timer_ = environment_.clock->start_timer(rank * kRankDelay, [this, ballot = ballot_] {
       if (ballot == ballot_) return check_coordinator();
       check_timer_.reset();
@@ -253,11 +254,13 @@ void Membership::handle_disconnect(NodeId peer) {
   }
   // Of the peer's neighbors, only the next live node of its column tells the coordinator.
   const std::size_t column_count = get_grid_column_count(node_count);
-  std::size_t reporter = peer;
+  std::size_t reporter = *position;
   do {
-    reporter = reporter + column_count < node_count ? reporter + column_count : peer % column_count;
+    reporter =
+        reporter + column_count < node_count ? reporter + column_count : *position % column_count;
   } while (view_[reporter] == NodeState::kDead);
-  if (reporter == environment_.node_id) request_heartbeat();
+  if (environment_.configuration->get_node_ids()[reporter] == environment_.node_id)
+    request_heartbeat();
 }
 
 void Membership::check_coordinator() {
@@ -297,7 +300,8 @@ void Membership::request_join(std::size_t attempt_count) {
   }
   wire::MembershipRequest request;
   encode_worker({environment_.node_id, environment_.worker_address}, *request.mutable_join());
-  notify_node(environment_.generate_random() % environment_.get_node_count(), request);
+  const std::vector<NodeId>& node_ids = environment_.configuration->get_node_ids();
+  notify_node(node_ids[environment_.generate_random() % node_ids.size()], request);
   election_timer_ = environment_.clock->start_timer(
       kJoinInterval, [this, attempt_count] { request_join(attempt_count + 1); });
 }
@@ -335,40 +339,44 @@ void Membership::start_campaign(std::optional<Ballot> failed_ballot) {
   wire::MembershipRequest request;
   wire::VoteRequest& vote = *request.mutable_vote();
   if (failed_ballot) encode_ballot(*failed_ballot, *vote.mutable_failed_ballot());
-  const auto vote_count = std::make_shared<std::size_t>(0);
+  const auto voter_ids = std::make_shared<std::vector<NodeId>>();
+  const auto is_won = [this, voter_ids] {
+    return environment_.configuration->is_quorum(*voter_ids);
+  };
   gatherer_.gather_replies(
       {.service = GatherService::kMembership,
        .targets = list_all_nodes(environment_),
        .payload = request.SerializeAsString(),
        .timeout = kVoteTimeout,
-       .is_sufficient =
-           [this, vote_count](const GatherReplies&) {
-             return *vote_count >= get_majority_size(environment_);
-           },
+       .is_sufficient = [is_won](const GatherReplies&) { return is_won(); },
        .on_reply =
-           [vote_count](NodeId /*node*/, const GatherReply& reply) {
-             if (parse_reply(reply).is_accepted()) ++*vote_count;
+           [voter_ids](NodeId node, const GatherReply& reply) {
+             if (parse_reply(reply).is_accepted()) voter_ids->push_back(node);
            }},
-      [this, vote_count, heartbeat_count = heartbeat_count_](const GatherReplies& replies) {
+      [this, is_won, heartbeat_count = heartbeat_count_](const GatherReplies& replies) {
         // A heartbeat that was accepted meanwhile has restarted the election timer.
         if (coordinator_ || heartbeat_count != heartbeat_count_) return;
-        finish_campaign(replies, *vote_count >= get_majority_size(environment_));
+        finish_campaign(replies, is_won());
       });
 }
 
 void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   std::vector<NodeState> states = view_;
   if (!is_won) std::fill_n(states.begin(), environment_.get_node_count(), NodeState::kDead);
-  if (coordinator_id_) states[*coordinator_id_] = NodeState::kDead;
+  const auto set_state = [&](NodeId node, NodeState state) {
+    if (const auto position = environment_.configuration->find_position(node))
+      states[*position] = state;
+  };
+  if (coordinator_id_) set_state(*coordinator_id_, NodeState::kDead);
   for (const auto& [node, reply] : replies) {
     const wire::MembershipReply message = parse_reply(reply);
-    states[node] = message.is_ready() ? NodeState::kReady : NodeState::kLive;
+    set_state(node, message.is_ready() ? NodeState::kReady : NodeState::kLive);
     if (message.is_opening_store()) opening_node_ids_.insert(node);
     max_term_ = std::max(max_term_, message.term());
   }
   if (!is_won) {
     // With a majority in reach, a coordinator's view follows soon and is more reliable.
-    if (replies.size() < get_majority_size(environment_)) set_view(std::move(states));
+    if (!has_quorum_replied(environment_.configuration, replies)) set_view(std::move(states));
     campaign_interval_ = std::min(2 * campaign_interval_, kMaxCampaignInterval);
     return schedule_campaign(campaign_interval_);
   }

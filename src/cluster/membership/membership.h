@@ -44,6 +44,9 @@ class Membership {
   [[nodiscard]] NodeState get_state(NodeId node) const;
   // Returns the nodes whose state is at least `min_state`.
   [[nodiscard]] std::vector<NodeId> list_nodes(NodeState min_state) const;
+  [[nodiscard]] bool has_quorum(NodeState min_state) const {
+    return environment_.configuration->is_quorum(list_nodes(min_state));
+  }
   // Returns the live nodes and workers, by their positions in the roster.
   [[nodiscard]] std::vector<NodeId> list_live_machines() const;
   // The same without the nodes that still open their job store, which can exit without a handover.
@@ -63,7 +66,7 @@ class Membership {
 
   // Returns the bytes of unfinished jobs that the node with the least memory can hold.
   [[nodiscard]] std::uint64_t get_max_queued_bytes() const;
-  // Returns the last known memory capacity of each node, live or not, or 0 if there is none.
+  // Returns the last known memory capacity of each node ID, live or not, or 0 if there is none.
   [[nodiscard]] const std::vector<std::uint64_t>& get_capacities() const { return capacities_; }
   // Takes the capacities that are unknown from those of an earlier process.
   void add_capacities(const std::vector<std::uint64_t>& capacities);
@@ -104,9 +107,9 @@ class Membership {
   std::uint32_t useful_machine_count_ = 0;
   std::uint64_t max_queued_bytes_ = kMaxQueuedBytes;  // From the heartbeats.
   std::vector<std::uint64_t> capacities_ =
-      std::vector<std::uint64_t>(environment_.get_node_count());
-  std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
-  Ballot ballot_;                           // Of the last accepted heartbeat.
+      std::vector<std::uint64_t>(environment_.configuration->get_next_node_id());
+  std::map<NodeId, TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
+  Ballot ballot_;                                // Of the last accepted heartbeat.
   std::optional<NodeId> coordinator_id_;
   std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t heartbeat_count_ = 0;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <numeric>
 #include <string>
 #include <vector>
 
@@ -9,25 +8,27 @@
 #include "cluster/protocol/cluster_messages.pb.h"
 #include "jobs/job_query.h"
 #include "jobs/job_record.h"
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
+#include "runtime/gather/gatherer.h"
 #include "runtime/grid.h"
 
 namespace neroli {
 
 // Helpers that the protocols of this directory share.
 
-inline std::size_t get_majority_size(const Environment& environment) {
-  return environment.get_node_count() / 2 + 1;
-}
-
 inline bool is_full_mesh(const Environment& environment) {
   return get_grid_column_count(environment.get_node_count()) == environment.get_node_count();
 }
 
+// Includes the nodes that do not vote.
 inline std::vector<NodeId> list_all_nodes(const Environment& environment) {
-  std::vector<NodeId> nodes(environment.get_node_count());
-  std::iota(nodes.begin(), nodes.end(), NodeId{0});
-  return nodes;
+  return environment.configuration->get_node_ids();
+}
+
+inline bool has_quorum_replied(const ConfigurationPointer& configuration,
+                               const GatherReplies& replies) {
+  return 2 * replies.size() > configuration->get_voter_sets().front().size() &&
+         configuration->is_quorum(list_node_ids(replies));
 }
 
 // Returns an empty message, which grants and acknowledges nothing, if `bytes` is malformed.

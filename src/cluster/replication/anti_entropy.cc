@@ -58,8 +58,7 @@ void AntiEntropy::run_periodic_exchange() {
 
 std::optional<NodeId> AntiEntropy::choose_peer(NodeState min_state) const {
   const Environment& environment = context_.environment;
-  std::vector<NodeId> peers =
-      list_grid_neighbors(environment.node_id, environment.get_node_count());
+  std::vector<NodeId> peers = list_node_neighbors(*environment.configuration, environment.node_id);
   std::erase_if(peers, [&](NodeId peer) { return membership_.get_state(peer) < min_state; });
   if (peers.empty()) peers = membership_.list_nodes(min_state);
   std::erase(peers, environment.node_id);

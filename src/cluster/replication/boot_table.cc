@@ -28,9 +28,11 @@ BootRecord create_boot_record(const BootRecord& known, bool has_complete_history
   return {raise_number(known.store_number), 0};
 }
 
-bool BootTable::is_empty() const {
-  return std::ranges::all_of(records_,
-                             [](const BootRecord& record) { return record == BootRecord{}; });
+void BootTable::set_record(NodeId node, const BootRecord& record) {
+  if (record == get_record(node)) return;
+  if (node >= records_.size()) records_.resize(node + 1);
+  records_[node] = record;
+  while (!records_.empty() && records_.back() == BootRecord{}) records_.pop_back();
 }
 
 std::uint64_t BootTable::compute_digest() const {
@@ -38,6 +40,7 @@ std::uint64_t BootTable::compute_digest() const {
 }
 
 void BootTable::merge_table(const BootTable& other) {
+  records_.resize(std::max(records_.size(), other.records_.size()));
   for (NodeId node = 0; node < records_.size(); ++node) {
     records_[node] = std::max(records_[node], other.get_record(node));
   }
@@ -53,8 +56,9 @@ wire::BootRecords BootTable::encode_records() const {
 
 wire::BootRecords BootTable::encode_differences(const BootTable& base) const {
   wire::BootRecords encoded;
-  for (NodeId node = 0; node < records_.size(); ++node) {
-    if (records_[node] != base.get_record(node)) append_boot_record(node, records_[node], encoded);
+  for (NodeId node = 0; node < std::max(records_.size(), base.records_.size()); ++node) {
+    if (get_record(node) != base.get_record(node))
+      append_boot_record(node, get_record(node), encoded);
   }
   return encoded;
 }
@@ -64,7 +68,7 @@ BootTable BootTable::overlay_records(const wire::BootRecords& encoded) const {
   const int record_count = std::min(
       {encoded.node_ids_size(), encoded.store_numbers_size(), encoded.boot_numbers_size()});
   for (int index = 0; index < record_count; ++index) {
-    if (const NodeId node = encoded.node_ids(index); node < records_.size()) {
+    if (const NodeId node = encoded.node_ids(index); node < kMinWorkerId) {
       table.set_record(node, {encoded.store_numbers(index), encoded.boot_numbers(index)});
     }
   }
@@ -78,8 +82,9 @@ void BootRecordTally::add_reply(NodeId sender, const wire::RecordReply& reply) {
   merged_table_.merge_table(sender_table);
 }
 
-std::size_t BootRecordTally::count_current(const std::vector<NodeId>& senders) const {
-  return std::ranges::count_if(senders, [this](NodeId sender) { return !is_superseded(sender); });
+std::vector<NodeId> BootRecordTally::list_current(std::vector<NodeId> senders) const {
+  std::erase_if(senders, [this](NodeId sender) { return is_superseded(sender); });
+  return senders;
 }
 
 }  // namespace neroli

@@ -28,26 +28,26 @@ BootRecord create_boot_record(const BootRecord& known, bool has_complete_history
 // The highest known boot record of every node.
 class BootTable {
  public:
-  explicit BootTable(std::size_t node_count) : records_(node_count) {}
-
-  [[nodiscard]] const BootRecord& get_record(NodeId node) const { return records_.at(node); }
-  void set_record(NodeId node, const BootRecord& record) { records_.at(node) = record; }
-  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] BootRecord get_record(NodeId node) const {
+    return node < records_.size() ? records_[node] : BootRecord{};
+  }
+  void set_record(NodeId node, const BootRecord& record);
+  [[nodiscard]] bool is_empty() const { return records_.empty(); }
   [[nodiscard]] std::uint64_t compute_digest() const;
 
-  // Keeps the higher record of each node. Precondition: `other` has the same node count.
+  // Keeps the higher record of each node.
   void merge_table(const BootTable& other);
 
   [[nodiscard]] wire::BootRecords encode_records() const;
   // Encodes only the records that differ from those of `base`.
   [[nodiscard]] wire::BootRecords encode_differences(const BootTable& base) const;
-  // Returns a copy in which the records of `encoded` replace this table's. Skips unknown nodes.
+  // Returns a copy in which the records of `encoded` replace this table's. Skips invalid IDs.
   [[nodiscard]] BootTable overlay_records(const wire::BootRecords& encoded) const;
 
   bool operator==(const BootTable&) const = default;
 
  private:
-  std::vector<BootRecord> records_;
+  std::vector<BootRecord> records_;  // By NodeId. The last one is not zero.
 };
 
 // Finds the replies of one gather that come from superseded processes.
@@ -66,8 +66,8 @@ class BootRecordTally {
   [[nodiscard]] bool is_superseded(NodeId sender) const {
     return sender_records_.get_record(sender) < merged_table_.get_record(sender);
   }
-  // Counts the `senders` that are not superseded.
-  [[nodiscard]] std::size_t count_current(const std::vector<NodeId>& senders) const;
+  // Returns the `senders` that are not superseded.
+  [[nodiscard]] std::vector<NodeId> list_current(std::vector<NodeId> senders) const;
   [[nodiscard]] const BootTable& get_merged_table() const { return merged_table_; }
 
  private:

@@ -23,10 +23,8 @@ constexpr Duration kRecoveryTimeout = std::chrono::seconds(30);
 
 std::vector<NodeId> list_awaited_nodes(const RecordContext& context) {
   const Membership& membership = context.membership;
-  const std::size_t majority_size = get_majority_size(context.environment);
-  if (!membership.get_coordinator_id() ||
-      membership.list_nodes(NodeState::kLive).size() < majority_size ||
-      membership.list_nodes(NodeState::kReady).size() >= majority_size) {
+  if (!membership.get_coordinator_id() || !membership.has_quorum(NodeState::kLive) ||
+      membership.has_quorum(NodeState::kReady)) {
     return {};
   }
   std::vector<NodeId> node_ids = list_all_nodes(context.environment);
@@ -55,8 +53,8 @@ NodeId CatchUp::get_querier_id() const {
 }
 
 bool CatchUp::has_ready_quorum_in_view() const {
-  return membership_.list_nodes(NodeState::kReady).size() >=
-         get_catch_up_quorum_size(context_.environment.get_node_count());
+  return context_.environment.configuration->intersects_majorities(
+      membership_.list_nodes(NodeState::kReady));
 }
 
 bool CatchUp::has_waited_for_absent_nodes() const {
@@ -85,12 +83,13 @@ void CatchUp::update_attempt() {
   Environment& environment = context_.environment;
   const Replica& replica = context_.replica;
   if (attempt_ && attempt_->boot_id != replica.get_boot_id()) attempt_.reset();
+  if (attempt_ && attempt_->configuration != environment.configuration) attempt_.reset();
   if (attempt_ && attempt_->querier_id && attempt_->querier_id != get_querier_id()) {
     attempt_.reset();
   }
   if (replica.is_caught_up() || !replica.is_writable()) return majority_time_.reset();
   const std::size_t live_count = membership_.list_nodes(NodeState::kLive).size();
-  if (live_count < get_majority_size(environment)) return majority_time_.reset();
+  if (!membership_.has_quorum(NodeState::kLive)) return majority_time_.reset();
   if (!majority_time_) {
     majority_time_ = environment.clock->get_time();
     absent_node_timer_ =
@@ -106,6 +105,7 @@ void CatchUp::update_attempt() {
   }
   attempt_ = std::make_shared<Attempt>();
   attempt_->boot_id = replica.get_boot_id();
+  attempt_->configuration = environment.configuration;
   attempt_->timer = environment.clock->start_timer(delay, [this] { start_attempt(); });
 }
 
@@ -120,15 +120,14 @@ void CatchUp::start_attempt() {
 
 void CatchUp::request_replica_query() {
   const NodeId self = context_.environment.node_id;
-  const std::size_t node_count = context_.environment.get_node_count();
   const bool has_waited = has_waited_for_absent_nodes();
   if (context_.environment.clock->get_time() < recovery_deadline_)
     attempt_->omitted_ids = omitted_ids_;
-  BootTable own_record(node_count);
+  BootTable own_record;
   own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
   wire::RecordRequest request;
   *request.mutable_replica_query()->mutable_boot_records() =
-      own_record.encode_differences(BootTable(node_count));
+      own_record.encode_differences(BootTable());
   // The request waits for the replica query in progress and then for its own.
   Duration timeout = 5 * kReplicaQueryRoundTimeout;
   if (has_ready_quorum_in_view()) {
@@ -139,11 +138,11 @@ void CatchUp::request_replica_query() {
   attempt_->querier_id = get_querier_id();
   context_.gatherer.gather_replies(
       {GatherService::kRecords, {get_querier_id()}, request.SerializeAsString(), timeout},
-      bind_attempt([this, node_count, has_waited](const GatherReplies& replies) {
+      bind_attempt([this, has_waited](const GatherReplies& replies) {
         attempt_->querier_id.reset();
         if (replies.empty()) return schedule_retry();
         const auto reply = parse_message<wire::RecordReply>(replies.begin()->second.payload);
-        merge_replica_query(decode_summary_result(reply, node_count),
+        merge_replica_query(decode_summary_result(reply),
                             has_waited && reply.may_omit_absent_nodes());
       }));
 }
@@ -172,31 +171,49 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_o
       return node == self ||
              replica_query.boot_table.get_record(node) < replica.get_boot_table().get_record(node);
     });
-    const auto is_accounted_for = [&](NodeId node) {
-      return node == self || sources.contains(node) || attempt_->omitted_ids.contains(node);
-    };
-    apply_rule(
-        {.node_count = context_.environment.get_node_count(),
-         .source_count = sources.size(),
-         .ready_source_count = count_summaries(sources, &ReplicaSummary::is_ready),
-         .marked_source_count = count_summaries(sources, &ReplicaSummary::has_complete_history),
-         .has_waited_for_absent_nodes = may_omit_absent_nodes && is_merge_complete,
-         .is_recovering =
-             is_merge_complete &&
-             std::ranges::all_of(list_all_nodes(context_.environment), is_accounted_for),
-         .has_offered_boot_record = replica.has_boot_record(),
-         .has_complete_history = replica.has_complete_history(),
-         .is_empty = replica.is_empty(),
-         .has_job_records = replica.get_index().get_record_count() > 0,
-         .has_corrupt_store = replica.has_corrupt_store()});
+    const CatchUpEvidence evidence{
+        .has_waited_for_absent_nodes = may_omit_absent_nodes && is_merge_complete,
+        .has_offered_boot_record = replica.has_boot_record(),
+        .has_complete_history = replica.has_complete_history(),
+        .is_empty = replica.is_empty(),
+        .has_job_records = replica.get_index().get_record_count() > 0,
+        .has_corrupt_store = replica.has_corrupt_store(),
+        .may_bootstrap = context_.environment.may_bootstrap &&
+                         attempt_->configuration->get_phase() == ResizePhase::kStable};
+    apply_action(choose_action(evidence, sources, is_merge_complete), sources.size() + 1);
   };
   merge_replicas(context_, replica_query, bind_attempt(count_sources));
 }
 
-void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
+CatchUpAction CatchUp::choose_action(CatchUpEvidence evidence, const ReplicaSummaries& sources,
+                                     bool is_merge_complete) const {
+  const NodeId self = context_.environment.node_id;
+  CatchUpAction action = CatchUpAction::kRetry;
+  for (const std::vector<NodeId>& voter_ids : attempt_->configuration->get_voter_sets()) {
+    ReplicaSummaries voters = sources;
+    std::erase_if(voters, [&](const auto& source) {
+      return !std::ranges::binary_search(voter_ids, source.first);
+    });
+    evidence.node_count = voter_ids.size();
+    evidence.is_voter = std::ranges::binary_search(voter_ids, self);
+    evidence.source_count = voters.size();
+    evidence.ready_source_count = select_summaries(voters, &ReplicaSummary::is_ready).size();
+    evidence.marked_source_count =
+        select_summaries(voters, &ReplicaSummary::has_complete_history).size();
+    evidence.is_recovering =
+        is_merge_complete && std::ranges::all_of(voter_ids, [&](NodeId node) {
+          return node == self || voters.contains(node) || attempt_->omitted_ids.contains(node);
+        });
+    action = choose_catch_up_action(evidence);
+    if (!is_finishing_action(action)) break;
+  }
+  return action;
+}
+
+void CatchUp::apply_action(CatchUpAction action, std::size_t store_count) {
   Replica& replica = context_.replica;
   const auto start_next_attempt = bind_attempt([this](bool /*is_synced*/) { end_attempt(); });
-  switch (choose_catch_up_action(evidence)) {
+  switch (action) {
     case CatchUpAction::kRetry:
       return schedule_retry();
     case CatchUpAction::kRefuseNewCluster:
@@ -226,7 +243,7 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
       record_probe("catch_up_from_remaining_nodes");
       break;
   }
-  replica.write_mark(bind_attempt([this, store_count = evidence.source_count + 1](bool is_synced) {
+  replica.write_mark(bind_attempt([this, store_count](bool is_synced) {
     if (!is_synced) return schedule_retry();
     spdlog::info("caught up from {} nodes with {} job records", store_count,
                  context_.metrics.record_count);

@@ -34,9 +34,10 @@ class CatchUp {
 
  private:
   struct Attempt {
-    BootId boot_id = 0;                // Of the replica.
-    std::optional<NodeId> querier_id;  // Set while the replica query is awaited.
-    std::set<NodeId> omitted_ids;      // By recover_without_nodes.
+    BootId boot_id = 0;                  // Of the replica.
+    ConfigurationPointer configuration;  // Another one has other quorums, and ends the attempt.
+    std::optional<NodeId> querier_id;    // Set while the replica query is awaited.
+    std::set<NodeId> omitted_ids;        // By recover_without_nodes.
     std::unique_ptr<Timer> timer;
   };
 
@@ -52,7 +53,11 @@ class CatchUp {
   void start_attempt();
   void request_replica_query();
   void merge_replica_query(const SummaryResult& replica_query, bool may_omit_absent_nodes);
-  void apply_rule(const CatchUpEvidence& evidence);
+  // `evidence` has the facts that are the same for each voter set.
+  [[nodiscard]] CatchUpAction choose_action(CatchUpEvidence evidence,
+                                            const ReplicaSummaries& sources,
+                                            bool is_merge_complete) const;
+  void apply_action(CatchUpAction action, std::size_t store_count);
   void schedule_retry();
   void end_attempt();
 

@@ -4,10 +4,10 @@ namespace neroli {
 
 CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
   const std::size_t majority_size = evidence.node_count / 2 + 1;
-  const std::size_t quorum_size = get_catch_up_quorum_size(evidence.node_count);
-  const std::size_t store_count = evidence.source_count + 1;
+  const std::size_t quorum_size = (evidence.node_count + 1) / 2;  // Intersects every majority.
+  const std::size_t store_count = evidence.source_count + (evidence.is_voter ? 1 : 0);
   const std::size_t marked_count =
-      evidence.marked_source_count + (evidence.has_complete_history ? 1 : 0);
+      evidence.marked_source_count + (evidence.is_voter && evidence.has_complete_history ? 1 : 0);
   const bool has_all_nodes = store_count == evidence.node_count ||
                              (evidence.is_recovering && store_count >= majority_size);
 
@@ -24,7 +24,8 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
     }
     if (has_all_nodes) return CatchUpAction::kFinishFromRemainingNodes;
   }
-  if (!evidence.is_empty || evidence.has_corrupt_store) return CatchUpAction::kRetry;
+  if (!evidence.is_empty || evidence.has_corrupt_store || !evidence.may_bootstrap)
+    return CatchUpAction::kRetry;
   const bool may_bootstrap =
       has_all_nodes || (evidence.has_waited_for_absent_nodes && store_count >= majority_size);
   if (!evidence.has_complete_history && !may_bootstrap) return CatchUpAction::kRetry;

@@ -5,13 +5,9 @@
 
 namespace neroli {
 
-// So many nodes include a member of every majority.
-constexpr std::size_t get_catch_up_quorum_size(std::size_t node_count) {
-  return (node_count + 1) / 2;
-}
-
-// What a node knows after it has merged a replica query. A source is another node that answered
-// both rounds under one boot ID, is not superseded, and whose records are merged.
+// What a node knows about one voter set after it has merged a replica query. A source is another
+// node of the set that answered both rounds under one boot ID, is not superseded, and whose records
+// are merged.
 struct CatchUpEvidence {
   std::size_t node_count = 0;
   std::size_t source_count = 0;
@@ -26,6 +22,8 @@ struct CatchUpEvidence {
   bool is_empty = false;  // The store has neither job records nor boot records.
   bool has_job_records = false;
   bool has_corrupt_store = false;
+  bool is_voter = true;  // This node is in the set.
+  bool may_bootstrap = true;
 };
 
 enum class CatchUpAction : std::uint8_t {
@@ -44,5 +42,10 @@ enum class CatchUpAction : std::uint8_t {
 
 // The catch-up rule of docs/job-records.md. Performs no I/O.
 CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence);
+
+[[nodiscard]] constexpr bool is_finishing_action(CatchUpAction action) {
+  return action >= CatchUpAction::kFinishFromReadyNodes &&
+         action <= CatchUpAction::kFinishFromRemainingNodes;
+}
 
 }  // namespace neroli

@@ -37,7 +37,6 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
       : context_(context),
         batch_(std::move(batch)),
         callback_(std::move(callback)),
-        majority_size_(get_majority_size(context.environment)),
         retry_deadline_(context.environment.clock->get_time() + kRetryPeriod),
         boot_tally_(context.replica.get_boot_table()) {}
 
@@ -75,9 +74,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
                return has_ready_majority() && replies.contains(context_.environment.node_id);
              },
          .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); }},
-        [self = shared_from_this()](const GatherReplies& replies) {
-          self->finish_offer(replies.size());
-        });
+        [self = shared_from_this()](const GatherReplies& replies) { self->finish_offer(replies); });
   }
 
  private:
@@ -103,16 +100,21 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     }
   }
 
-  bool has_ready_majority() {
-    return has_current_majority(context_, tally_.ready_nodes, boot_tally_);
+  [[nodiscard]] bool is_quorum(const std::vector<NodeId>& node_ids) const {
+    return context_.environment.configuration->is_quorum(node_ids);
   }
 
-  void finish_offer(std::size_t reply_count) {
+  bool has_ready_majority() {
+    return has_current_quorum(context_, tally_.ready_nodes, boot_tally_);
+  }
+
+  void finish_offer(const GatherReplies& replies) {
     context_.replica.merge_boot_table(boot_tally_.get_merged_table(), [](bool /*is_synced*/) {});
     if (!has_ready_majority()) {
       // Nodes that reply without being ready are catching up, which is usually quick, and a reset
       // connection can succeed at the next attempt.
-      const bool may_succeed = reply_count >= majority_size_ || retry_count_ < kMinRetryCount;
+      const bool may_succeed = has_quorum_replied(context_.environment.configuration, replies) ||
+                               retry_count_ < kMinRetryCount;
       return may_succeed ? retry_offer() : callback_(std::nullopt);
     }
     std::erase_if(tally_.acknowledgements,
@@ -122,7 +124,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     if (!has_read_ && !tally_.higher_versions.empty()) return fetch_higher_records();
     has_read_ = true;
     if (uncommitted_ids_.empty()) return succeed();
-    if (tally_.acknowledgements.size() >= majority_size_) return send_confirmation();
+    if (is_quorum(list_node_ids(tally_.acknowledgements))) return send_confirmation();
     record_probe("records_written_back");
     send_offer();
   }
@@ -157,17 +159,14 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   void send_confirmation() {
     wire::RecordRequest request;
     request.mutable_offer();
-    std::vector<NodeId> targets;
-    for (const auto& [node, boot_id] : tally_.acknowledgements) targets.push_back(node);
-    confirmation_count_ = 0;
+    confirming_ids_.clear();
     ++context_.metrics.replication_rounds;
     context_.gatherer.gather_replies(
         {.service = GatherService::kRecords,
-         .targets = std::move(targets),
+         .targets = list_node_ids(tally_.acknowledgements),
          .payload = request.SerializeAsString(),
          .timeout = kConfirmationTimeout,
-         .is_sufficient =
-             [this](const GatherReplies&) { return confirmation_count_ >= majority_size_; },
+         .is_sufficient = [this](const GatherReplies&) { return is_quorum(confirming_ids_); },
          .on_reply =
              [this](NodeId node, const GatherReply& reply) {
                const auto message = parse_message<wire::RecordReply>(reply.payload);
@@ -175,11 +174,11 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
                if (boot_id != tally_.acknowledgements.at(node)) {
                  record_probe("records_confirmation_boot_changed");
                } else if (message.is_ready()) {
-                 ++confirmation_count_;
+                 confirming_ids_.push_back(node);
                }
              }},
         [self = shared_from_this()](const GatherReplies&) {
-          self->confirmation_count_ >= self->majority_size_ ? self->succeed() : self->retry_offer();
+          self->is_quorum(self->confirming_ids_) ? self->succeed() : self->retry_offer();
         });
   }
 
@@ -201,26 +200,25 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   RecordContext context_;
   QuorumBatch batch_;
   Callback callback_;
-  std::size_t majority_size_;
   TimePoint retry_deadline_;
   std::size_t retry_count_ = 0;
   bool has_read_ = false;
   std::set<JobId> uncommitted_ids_;
   OfferTally tally_;
   BootRecordTally boot_tally_;
-  std::size_t confirmation_count_ = 0;
+  std::vector<NodeId> confirming_ids_;
 };
 
 }  // namespace
 
-bool has_current_majority(RecordContext context, const std::vector<NodeId>& senders,
-                          BootRecordTally& tally) {
-  const std::size_t majority_size = get_majority_size(context.environment);
-  if (senders.size() < majority_size) return false;
+bool has_current_quorum(RecordContext context, const std::vector<NodeId>& senders,
+                        BootRecordTally& tally) {
+  const Configuration& configuration = *context.environment.configuration;
+  if (!configuration.is_quorum(senders)) return false;
   tally.merge_table(context.replica.get_boot_table());
-  const std::size_t current_count = tally.count_current(senders);
-  if (current_count < senders.size()) record_probe("records_reply_superseded");
-  return current_count >= majority_size;
+  const std::vector<NodeId> current_ids = tally.list_current(senders);
+  if (current_ids.size() < senders.size()) record_probe("records_reply_superseded");
+  return configuration.is_quorum(current_ids);
 }
 
 void commit_batch(RecordContext context, QuorumBatch batch,

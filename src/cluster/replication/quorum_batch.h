@@ -16,9 +16,9 @@ struct QuorumBatch {
 };
 
 // Returns true if the `senders` that neither `tally` nor the local replica shows to be superseded
-// are a majority. In that case, `tally` then includes the local boot records.
-bool has_current_majority(RecordContext context, const std::vector<NodeId>& senders,
-                          BootRecordTally& tally);
+// are a quorum. In that case, `tally` then includes the local boot records.
+bool has_current_quorum(RecordContext context, const std::vector<NodeId>& senders,
+                        BootRecordTally& tally);
 
 // Reads and writes `batch` on a majority. On success, each record that `callback` receives is at
 // least as high as the batch's and as any that was committed before the call, and is committed:

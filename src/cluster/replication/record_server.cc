@@ -167,16 +167,18 @@ void RecordServer::answer_request(wire::RecordRequest request,
         send_reply(std::move(message));
       });
     }
-    if (request.has_summary()) answer_summary(request.summary(), send_reply);
+    if (request.has_summary()) answer_summary(request, send_reply);
   } catch (const CorruptDataError&) {
     reply({});
   }
 }
 
-void RecordServer::answer_summary(const wire::SummaryRequest& request,
-                                  const SendReply& send_reply) {
+void RecordServer::answer_summary(const wire::RecordRequest& request, const SendReply& send_reply) {
   Replica& replica = context_.replica;
-  const BootTable request_table = replica.get_boot_table().overlay_records(request.boot_records());
+  // A request has either the sender's boot records, or only their digest.
+  const BootTable request_table =
+      request.has_boot_digest() ? replica.get_boot_table()
+                                : BootTable().overlay_records(request.summary().boot_records());
   const auto send_summary = [&replica, request_table, send_reply](bool has_succeeded) {
     wire::RecordReply reply;
     reply.mutable_summary()->set_root_digest(replica.get_index().get_root_digest());

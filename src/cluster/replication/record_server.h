@@ -17,7 +17,7 @@ class RecordServer {
 
  private:
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
-  void answer_summary(const wire::SummaryRequest& request,
+  void answer_summary(const wire::RecordRequest& request,
                       const std::function<void(wire::RecordReply)>& send_reply);
 
   RecordContext context_;

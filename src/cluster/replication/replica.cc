@@ -23,7 +23,7 @@ Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metri
       listener_(std::move(listener)),
       store_queue_(environment, store, metrics,
                    {[this] { handle_damage(); }, [this] { handle_hang(); }}),
-      state_{false, BootTable(environment.get_node_count())},
+      state_{false, BootTable()},
       synced_state_(state_) {
   start_load(/*is_reload=*/false);
 }
@@ -31,10 +31,10 @@ Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metri
 void Replica::start_load(bool is_reload) {
   store_queue_.submit_work(
       StoreAccess::kLoad,
-      [is_reload, node_count = environment_.get_node_count(),
+      [is_reload,
        max_name_suffix_bytes = environment_.memory_limit_bytes / 16](RecordStore& store) {
         if (is_reload) store.reopen_files();
-        return load_store(store, node_count, max_name_suffix_bytes);
+        return load_store(store, max_name_suffix_bytes);
       },
       [this](std::optional<StoreContents> contents) {
         if (contents) finish_load(std::move(*contents));

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "cluster/replication/catch_up_rule.h"
 
 namespace neroli {
 
@@ -42,7 +41,7 @@ void ReplicaQuery::start_first_round() {
   const auto is_sufficient = [this, requester_ids](const ReplicaSummaries& summaries,
                                                    const GatherReplies& replies) {
     const auto has_replied = [&](NodeId node) { return replies.contains(node); };
-    return replies.size() >= get_majority_size(context_.environment) &&
+    return has_quorum_replied(context_.environment.configuration, replies) &&
            std::ranges::all_of(requester_ids, has_replied) &&
            (has_ready_quorum(summaries) ||
             std::ranges::all_of(membership_.list_nodes(NodeState::kLive), has_replied));
@@ -64,8 +63,8 @@ void ReplicaQuery::start_first_round() {
 }
 
 bool ReplicaQuery::has_ready_quorum(const ReplicaSummaries& summaries) const {
-  return count_summaries(summaries, &ReplicaSummary::is_ready) >=
-         get_catch_up_quorum_size(context_.environment.get_node_count());
+  return context_.environment.configuration->intersects_majorities(
+      select_summaries(summaries, &ReplicaSummary::is_ready));
 }
 
 void ReplicaQuery::start_second_round(SummaryResult first_round) {

@@ -41,8 +41,13 @@ void merge_next_group(const std::shared_ptr<ReplicaMerge>& merge) {
 
 }  // namespace
 
-std::size_t count_summaries(const ReplicaSummaries& summaries, bool ReplicaSummary::* flag) {
-  return std::ranges::count_if(summaries, [flag](const auto& entry) { return entry.second.*flag; });
+std::vector<NodeId> select_summaries(const ReplicaSummaries& summaries,
+                                     bool ReplicaSummary::* flag) {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node, summary] : summaries) {
+    if (summary.*flag) node_ids.push_back(node);
+  }
+  return node_ids;
 }
 
 void gather_summaries(Gatherer& gatherer, SummaryRequest request,
@@ -97,11 +102,10 @@ wire::RecordReply encode_summary_result(const SummaryResult& result) {
   return reply;
 }
 
-SummaryResult decode_summary_result(const wire::RecordReply& reply, std::size_t node_count) {
-  SummaryResult result{{}, BootTable(node_count).overlay_records(reply.boot_records())};
+SummaryResult decode_summary_result(const wire::RecordReply& reply) {
+  SummaryResult result{{}, BootTable().overlay_records(reply.boot_records())};
   for (const wire::SummaryGroup& group : reply.groups()) {
     for (int index = 0; index < std::min(group.node_ids_size(), group.boot_ids_size()); ++index) {
-      if (group.node_ids(index) >= node_count) continue;
       result.summaries[group.node_ids(index)] = {group.boot_ids(index), group.root_digest(),
                                                  group.is_ready(), group.has_complete_history(),
                                                  true};

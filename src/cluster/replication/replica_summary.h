@@ -23,8 +23,9 @@ struct ReplicaSummary {
 };
 using ReplicaSummaries = std::map<NodeId, ReplicaSummary>;
 
-// Counts the summaries in which `flag` is set.
-std::size_t count_summaries(const ReplicaSummaries& summaries, bool ReplicaSummary::* flag);
+// Returns the nodes in whose summaries `flag` is set.
+std::vector<NodeId> select_summaries(const ReplicaSummaries& summaries,
+                                     bool ReplicaSummary::* flag);
 
 struct SummaryRequest {
   std::vector<NodeId> targets;
@@ -44,7 +45,7 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
 
 // The form in which a replica query returns its result. Precondition: every summary is countable.
 wire::RecordReply encode_summary_result(const SummaryResult& result);
-SummaryResult decode_summary_result(const wire::RecordReply& reply, std::size_t node_count);
+SummaryResult decode_summary_result(const wire::RecordReply& reply);
 
 // Merges the boot records of `result` and the job records of its replicas into this node's replica.
 // Passes the summaries of the replicas that are merged and synced, possibly inside the call.

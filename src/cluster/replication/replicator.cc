@@ -220,7 +220,7 @@ void Replicator::list_keys(const PageQuery& page,
     if (message.is_ready()) listing->ready_nodes.push_back(node);
   };
   const auto has_majority = [this, listing](const GatherReplies&) {
-    return has_current_majority(context_, listing->ready_nodes, listing->boot_tally);
+    return has_current_quorum(context_, listing->ready_nodes, listing->boot_tally);
   };
 
   wire::RecordRequest request;

@@ -29,13 +29,13 @@ std::string encode_replica_state(const ReplicaState& state) {
 }
 
 // Returns no boot records if `bytes` are empty or corrupt.
-ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_count) {
+ReplicaState decode_replica_state(const std::string& bytes) {
   auto message = parse_message<wire::ReplicaState>(bytes);
   if (!bytes.empty() && message.checksum() != compute_state_checksum(message)) {
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
-  return {.boot_table = BootTable(node_count).overlay_records(message.boot_records()),
+  return {.boot_table = BootTable().overlay_records(message.boot_records()),
           .capacities = {message.capacities().begin(), message.capacities().end()}};
 }
 
@@ -57,10 +57,10 @@ bool matches_note(const StoreDigests& digests, const std::string& note) {
          std::ranges::count(noted, digests.boot_digest, &StoreDigests::boot_digest) > 0;
 }
 
-StoreContents read_contents(RecordStore& store, std::size_t node_count,
-                            std::size_t max_name_suffix_bytes, bool is_salvaged) {
+StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_bytes,
+                            bool is_salvaged) {
   // GCC 12 destroys the members of a nested aggregate twice if a later initializer throws.
-  const ReplicaState unmarked_state{false, BootTable(node_count)};
+  const ReplicaState unmarked_state{false, BootTable()};
   StoreContents contents{.state = unmarked_state,
                          .has_corrupt_store = store.has_corrupt_files(),
                          .index = RecordIndex(max_name_suffix_bytes)};
@@ -80,7 +80,7 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
     if (record->version.state == RecordState::kSubmitted)
       contents.unfinished_records.push_back(record);
   });
-  contents.state = decode_replica_state(store.read_replica_state().value_or(""), node_count);
+  contents.state = decode_replica_state(store.read_replica_state().value_or(""));
   contents.state.has_complete_history =
       matches_note({contents.index.get_root_digest(), contents.state.boot_table.compute_digest()},
                    store.read_note());
@@ -89,14 +89,13 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
 
 }  // namespace
 
-StoreContents load_store(RecordStore& store, std::size_t node_count,
-                         std::size_t max_name_suffix_bytes) {
+StoreContents load_store(RecordStore& store, std::size_t max_name_suffix_bytes) {
   try {
-    return read_contents(store, node_count, max_name_suffix_bytes, /*is_salvaged=*/false);
+    return read_contents(store, max_name_suffix_bytes, /*is_salvaged=*/false);
   } catch (const CorruptDataError& error) {
     spdlog::error("job store is corrupt: {}", error.what());
     store.salvage_files();
-    return read_contents(store, node_count, max_name_suffix_bytes, /*is_salvaged=*/true);
+    return read_contents(store, max_name_suffix_bytes, /*is_salvaged=*/true);
   }
 }
 

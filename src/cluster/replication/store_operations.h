@@ -36,8 +36,7 @@ struct StoreContents {
 // Reads and verifies the whole store, and salvages it if its structure is corrupt.
 // The state is marked if the store's note matches its records and its boot records.
 // `max_name_suffix_bytes` is passed to the index.
-StoreContents load_store(RecordStore& store, std::size_t node_count,
-                         std::size_t max_name_suffix_bytes = 0);
+StoreContents load_store(RecordStore& store, std::size_t max_name_suffix_bytes = 0);
 
 // Returns null unless `row` is exactly what its bytes encode.
 Record verify_row(std::optional<StoredRecord> row);

@@ -1,6 +1,6 @@
 #include "cluster/scheduling/admission.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>
@@ -83,10 +83,13 @@ void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
 
 ServiceError create_unavailable_error(const RecordContext& context) {
   const Environment& environment = context.environment;
+  std::vector<std::string> majorities;
+  for (const std::vector<NodeId>& ids : environment.configuration->get_voter_sets())
+    majorities.push_back(fmt::format("{} of the {}", (ids.size() / 2) + 1, ids.size()));
   const std::string cause =
       context.replica.is_caught_up()
-          ? fmt::format("cannot reach {} of the {} nodes with a working job store",
-                        get_majority_size(environment), environment.get_node_count())
+          ? fmt::format("cannot reach {}{} nodes with a working job store",
+                        fmt::join(majorities, " old and "), majorities.size() > 1 ? " new" : "")
           : "has not caught up with the cluster";
   return {ServiceErrorCode::kUnavailable,
           fmt::format("node {} {}{}", environment.node_id, cause,

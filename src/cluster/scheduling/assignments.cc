@@ -96,7 +96,7 @@ void Assignments::choose_drivers(std::size_t job_count,
        std::min(job_count / kMinLargeJobsPerDriver, environment.get_node_count() / kNodesPerDriver),
        std::size_t{1}});
   const std::vector<NodeId> neighbors =
-      list_grid_neighbors(self.node_id, environment.get_node_count());
+      list_node_neighbors(*environment.configuration, self.node_id);
   std::vector<NodeId> candidates;
   for (std::size_t count = 0; count < neighbors.size(); ++count) {
     if (drivers.size() + candidates.size() == driver_count) break;
@@ -152,8 +152,8 @@ void Assignments::reassign_orphaned_jobs() {
   for (const auto& [driver, ids] : jobs_by_driver_) {
     if (membership_.is_process_ready(driver.node_id, driver.boot_id)) continue;
     suspects.push_back(driver);
-    // A record that an earlier release has imported can name a node of a larger cluster.
-    if (driver.node_id < context_.environment.get_node_count()) {
+    // A record can name a removed node, or after an import a node of another cluster.
+    if (context_.environment.configuration->contains(driver.node_id)) {
       suspect_nodes.push_back(driver.node_id);
     }
   }

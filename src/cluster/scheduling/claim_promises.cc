@@ -62,19 +62,19 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
   for (const JobId& id : ids) request.add_ids(encode_job_id(id));
 
   struct Tally {
-    std::size_t grant_count = 0;
+    std::vector<NodeId> granting_ids;
     bool is_refused = false;
   };
   const auto tally = std::make_shared<Tally>();
-  const auto count_reply = [this, ballot, tally](NodeId /*node*/, const GatherReply& reply) {
+  const auto count_reply = [this, ballot, tally](NodeId node, const GatherReply& reply) {
     const auto message = parse_message<wire::PromiseReply>(reply.payload);
-    if (message.is_granted()) ++tally->grant_count;
+    if (message.is_granted()) tally->granting_ids.push_back(node);
     if (!message.has_refused_term()) return;
     tally->is_refused = true;
     refused_term_ = std::max({refused_term_, ballot.term, message.refused_term()});
   };
-  const auto is_granted = [tally, majority_size = get_majority_size(context_.environment)] {
-    return tally->grant_count >= majority_size;
+  const auto is_granted = [tally, configuration = context_.environment.configuration] {
+    return configuration->is_quorum(tally->granting_ids);
   };
   context_.gatherer.gather_replies(
       {GatherService::kClaims, list_all_nodes(context_.environment), request.SerializeAsString(),

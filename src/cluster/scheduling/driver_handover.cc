@@ -26,10 +26,13 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
   if (candidates.empty()) return;
   // The silent driver would relay the gathers of a successor in its own row.
   const std::size_t column_count = get_grid_column_count(environment.get_node_count());
+  const auto get_row = [&](NodeId node) {
+    return environment.configuration->find_position(node).value_or(node) / column_count;
+  };
   const NodeId successor_id = std::ranges::min(candidates, {}, [&](NodeId node) {
     std::size_t hash = handover.attempt_id;
     boost::hash_combine(hash, node);
-    return std::pair(node / column_count == handover.driver_id / column_count, hash);
+    return std::pair(get_row(node) == get_row(handover.driver_id), hash);
   });
   wire::SchedulerRequest request;
   wire::Handover& message = *request.mutable_handover();
@@ -49,7 +52,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
   const JobId id = decode_job_id(request.job_id());
   const Assignments::Assignment* assignment = assignments_.find_assignment(id);
   if (assignment == nullptr || assignment->driver.node_id != request.driver_id() ||
-      request.driver_id() >= context_.environment.get_node_count()) {
+      !context_.environment.configuration->contains(request.driver_id())) {
     return;
   }
   const bool is_driver_request = origin == request.driver_id();

@@ -234,7 +234,7 @@ std::vector<NodeId> Scheduler::list_live_nodes() {
 }
 
 bool Scheduler::is_node_ready(NodeId node_id) {
-  return node_id < context_.environment.get_node_count() &&
+  return context_.environment.configuration->contains(node_id) &&
          membership_.get_state(node_id) == NodeState::kReady;
 }
 
@@ -256,6 +256,7 @@ std::vector<NodeCondition> Scheduler::list_node_conditions() {
     nodes.push_back({capacity_bytes > 0 ? capacity_bytes : UINT64_MAX, is_ready, is_ready});
     // A node of unknown capacity could be smaller, and pass the job back.
     nodes.back().is_reachable &= capacity_bytes > 0;
+    nodes.back().is_removed = !context_.environment.configuration->contains(nodes.size() - 1);
   }
   const Environment& environment = context_.environment;
   nodes.at(environment.node_id).capacity_bytes = environment.memory_accountant.get_capacity_bytes();

@@ -10,6 +10,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/driver/job_driver.h"
 #include "engine/protocol/search_history.h"
+#include "runtime/configuration.h"
 
 namespace neroli {
 namespace {
@@ -103,7 +104,7 @@ bool JobDriver::handle_leave(NodeId node_id) {
                        tuning_.solo_snapshot_interval != Duration::max();
   leaving_ids_.insert(node_id);
   const auto can_drive_on = [this](NodeId other_id) {
-    return other_id < environment_.get_node_count() && !leaving_ids_.contains(other_id);
+    return environment_.configuration->contains(other_id) && !leaving_ids_.contains(other_id);
   };
   if (!(is_own_stop && must_save_search_) &&
       std::ranges::none_of(list_reachable_nodes(), can_drive_on))
@@ -151,7 +152,7 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
   for (const auto& [node_id, time] : node_.get_absence_times())
     situation.nodes.at(node_id).absence_time = time;
   for (const auto& [node_id, reply] : input.replies) {
-    if (node_id >= situation.nodes.size()) continue;
+    if (!environment_.configuration->contains(node_id)) continue;
     NodeCondition& node = situation.nodes[node_id];
     node.capacity_bytes = reply.capacity_bytes();
     node.is_reachable = true;

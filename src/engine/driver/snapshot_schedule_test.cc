@@ -33,7 +33,7 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     constexpr std::uint64_t kSnapshotBytes = 100'000'000;
     Environment environment;
     environment.clock = this;
-    environment.roster = std::make_shared<Roster>(search.width);
+    environment.roster = std::make_shared<Roster>(create_initial_configuration(search.width));
     const SearchTuning tuning;
     SnapshotSchedule schedule(environment, tuning);
     wire::SearchState state;

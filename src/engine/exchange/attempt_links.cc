@@ -111,7 +111,6 @@ void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
   // One relay serves a whole stall, so that the copies stay in order.
   const std::optional<NodeId> relay = choose_detour(
       {.node_id = node_.node_id,
-       .node_count = node_.node_count,
        .can_relay =
            [this](NodeId node_id) { return !environment_.peer_health->is_suspected(node_id); },
        .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},

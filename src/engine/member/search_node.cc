@@ -47,7 +47,7 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost&
     });
   }
   environment.network->add_disconnect_handler([this](NodeId peer) {
-    if (peer < environment_.get_node_count())
+    if (environment_.configuration->contains(peer))
       disconnect_times_[peer] = environment_.clock->get_time();
     for (const auto& [attempt_id, member] : members_) member->handle_disconnect(peer);
     for (const auto& [job_id, job] : jobs_) {
@@ -134,7 +134,7 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
 
 NodeResources SearchNode::plan_attempt_resources(const wire::Invite& invite) {
   NodeResources resources = resources_;
-  resources.node_count = std::max<std::size_t>(invite.roster_size(), resources_.node_count);
+  resources.node_count = invite.roster_size();
   resources.memory = plan_memory(environment_.memory_limit_bytes,
                                  environment_.compute_executor->get_thread_count(),
                                  resources.node_count, resources.tuning);
@@ -270,7 +270,7 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 
 void SearchNode::check_disk() {
   // The only node has no successor, so it waits for its disk.
-  if (resources_.node_count == 1 && !environment_.is_worker()) return;
+  if (environment_.get_node_count() == 1 && !environment_.is_worker()) return;
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
   if (!members_.empty()) disk_watchdog_.start_probe();
   auto earlier_counts = std::exchange(hung_check_counts_, {});
@@ -290,7 +290,8 @@ void SearchNode::check_disk() {
 }
 
 void SearchNode::check_readiness() {
-  for (NodeId node_id = 0; node_id < resources_.node_count; ++node_id) {
+  resources_.node_count = environment_.get_node_count();
+  for (const NodeId node_id : environment_.configuration->get_node_ids()) {
     if (is_node_ready_(node_id)) {
       absence_times_.erase(node_id);
     } else {

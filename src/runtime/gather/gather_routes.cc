@@ -29,33 +29,42 @@ std::vector<std::span<const Element>> split_into_chunks(const std::vector<Elemen
 
 class RoutePlanner {
  public:
-  explicit RoutePlanner(const RoutingContext& context)
-      : context_(context), column_count_(get_grid_column_count(context.node_count)) {}
+  RoutePlanner(const RoutingContext& context, const Configuration& configuration)
+      : context_(context),
+        configuration_(configuration),
+        node_ids_(configuration.get_node_ids()),
+        column_count_(get_grid_column_count(node_ids_.size())),
+        position_(configuration.find_position(context.node_id).value_or(context.node_id)) {}
 
-  std::vector<GatherRoute> plan(std::vector<NodeId> targets) && {
-    const auto first_worker = std::ranges::lower_bound(targets, context_.node_count);
-    add_member_routes({first_worker, targets.end()});
-    targets.erase(first_worker, targets.end());
-    if (column_count_ == context_.node_count || context_.node_id >= context_.node_count) {
-      add_member_routes(targets);
+  std::vector<GatherRoute> plan(const std::vector<NodeId>& targets) && {
+    std::vector<NodeId> nodes;
+    std::vector<NodeId> workers;
+    for (const NodeId target : targets)
+      (configuration_.contains(target) ? nodes : workers).push_back(target);
+    add_member_routes(workers);
+    if (column_count_ == node_ids_.size() || !configuration_.contains(context_.node_id)) {
+      add_member_routes(nodes);
       return std::move(routes_);
     }
-    // The key is the node where this node's row meets the column. The last row can lack it.
-    const auto row_start = static_cast<NodeId>(context_.node_id / column_count_ * column_count_);
-    for (const NodeId target : targets) {
-      columns_[static_cast<NodeId>(row_start + target % column_count_)].push_back(target);
+    // The key is the position where this node's row meets the column. The last row can lack it.
+    const auto row_start = static_cast<NodeId>(position_ / column_count_ * column_count_);
+    for (const NodeId target : nodes) {
+      const std::size_t column = configuration_.find_position(target).value() % column_count_;
+      columns_[static_cast<NodeId>(row_start + column)].push_back(target);
     }
     std::vector<NodeId> junctions;
     std::vector<NodeId> missing_junctions;
     for (const auto& [junction, members] : columns_) {
-      if (junction == context_.node_id) continue;
-      (junction < context_.node_count ? junctions : missing_junctions).push_back(junction);
+      if (junction == position_) continue;
+      (junction < node_ids_.size() ? junctions : missing_junctions).push_back(junction);
     }
     for (const auto chunk : split_into_chunks(junctions)) {
-      add_row_routes(find_relay(chunk), chunk);
+      std::vector<NodeId> candidates;
+      for (const NodeId junction : chunk) candidates.push_back(node_ids_[junction]);
+      add_row_routes(find_relay(candidates), chunk);
     }
     if (!missing_junctions.empty()) add_row_routes(find_full_row_relay(), missing_junctions);
-    add_member_routes(columns_[context_.node_id]);
+    add_member_routes(columns_[position_]);
     return std::move(routes_);
   }
 
@@ -63,10 +72,9 @@ class RoutePlanner {
   // The first candidate depends on this node's row and column, so that all nodes share the
   // relaying. Among workers it does not, so that a gather reuses the heartbeats' connections.
   [[nodiscard]] std::optional<NodeId> find_relay(std::span<const NodeId> candidates) const {
-    const std::size_t offset =
-        candidates.front() >= context_.node_count
-            ? 0
-            : context_.node_id / column_count_ + context_.node_id % column_count_;
+    const std::size_t offset = configuration_.contains(candidates.front())
+                                   ? position_ / column_count_ + position_ % column_count_
+                                   : 0;
     for (std::size_t index = 0; index < candidates.size(); ++index) {
       const NodeId candidate = candidates[(offset + index) % candidates.size()];
       if (context_.can_relay(candidate)) return candidate;
@@ -75,9 +83,9 @@ class RoutePlanner {
   }
 
   [[nodiscard]] std::optional<NodeId> find_full_row_relay() const {
-    for (std::size_t node = context_.node_id; node >= column_count_;) {
-      node -= column_count_;
-      if (context_.can_relay(static_cast<NodeId>(node))) return static_cast<NodeId>(node);
+    for (std::size_t position = position_; position >= column_count_;) {
+      position -= column_count_;
+      if (context_.can_relay(node_ids_[position])) return node_ids_[position];
     }
     return std::nullopt;
   }
@@ -116,7 +124,10 @@ class RoutePlanner {
   }
 
   const RoutingContext& context_;
+  const Configuration& configuration_;
+  const std::vector<NodeId>& node_ids_;
   std::size_t column_count_;
+  NodeId position_;  // Of this node; the ID of a worker.
   std::map<NodeId, std::vector<NodeId>> columns_;
   std::vector<GatherRoute> routes_;
 };
@@ -124,8 +135,9 @@ class RoutePlanner {
 }  // namespace
 
 std::vector<GatherRoute> plan_routes(const RoutingContext& context,
+                                     const Configuration& configuration,
                                      const std::vector<NodeId>& targets) {
-  return RoutePlanner(context).plan(targets);
+  return RoutePlanner(context, configuration).plan(targets);
 }
 
 std::optional<NodeId> choose_detour(const RoutingContext& context, const Roster& roster,

@@ -18,7 +18,6 @@ struct GatherRoute {
 
 struct RoutingContext {
   NodeId node_id = 0;
-  std::size_t node_count = 0;
   std::function<bool(NodeId)> can_relay;
   std::uint64_t rotation = 0;  // Varies the choice among candidates that may all be unreachable.
   // Set after a timeout: uses more and smaller subtrees, which bounds the number of timeouts that
@@ -31,6 +30,7 @@ struct RoutingContext {
 // have subtrees of their own, and never relay for a node.
 // Precondition: `targets` is ascending and does not contain context.node_id.
 std::vector<GatherRoute> plan_routes(const RoutingContext& context,
+                                     const Configuration& configuration,
                                      const std::vector<NodeId>& targets);
 
 // Returns a node that can relay and has grid links to both this node and `target`.

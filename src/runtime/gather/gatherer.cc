@@ -151,7 +151,7 @@ class TreeGatherer final : public Gatherer {
     };
     // Call IDs can advance in steps that share a factor with the number of candidates.
     const std::uint64_t rotation = (call.id * 0x9e3779b97f4a7c15) >> 32;
-    return {environment_.node_id, environment_.get_node_count(), can_relay, rotation, is_urgent};
+    return {environment_.node_id, can_relay, rotation, is_urgent};
   }
 
   void dispatch_targets(Call& call, const std::vector<NodeId>& targets, bool is_urgent) {
@@ -160,7 +160,8 @@ class TreeGatherer final : public Gatherer {
       for (const NodeId target : targets) send_branch(call, {target, {target}}, std::nullopt);
       return;
     }
-    for (GatherRoute& route : plan_routes(get_routing_context(call, is_urgent), targets)) {
+    for (GatherRoute& route :
+         plan_routes(get_routing_context(call, is_urgent), *environment_.configuration, targets)) {
       send_branch(call, std::move(route), std::nullopt);
     }
   }

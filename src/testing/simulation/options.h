@@ -14,6 +14,8 @@ struct SimulatorOptions {
   std::uint64_t seed = 1;
   std::size_t node_count = 3;
   std::size_t worker_count = 0;  // The last of the node_count processes; they keep their IDs.
+  // The last processes before the workers. They start stopped, and outside the configuration.
+  std::size_t spare_node_count = 0;
   std::size_t nodes_per_machine = 1;
   // Each start of a node draws its compute thread count from this range.
   std::size_t min_thread_count = 1;

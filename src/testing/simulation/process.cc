@@ -103,11 +103,9 @@ Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& di
   };
   environment_.node_id = node_id;
   environment_.boot_id = random_.draw_bits() | 1;
-  for (std::size_t index = 0; index < options.node_count - options.worker_count; ++index) {
-    environment_.machines.push_back("machine" + std::to_string(index / options.nodes_per_machine));
-  }
-  environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
-  if (environment_.is_worker())
+  environment_.configuration = context.initial_configuration;
+  environment_.roster = std::make_shared<Roster>(environment_.configuration);
+  if (node_id >= options.node_count - options.worker_count)
     environment_.worker_address = "worker" + std::to_string(node_id) + ":1";
   environment_.memory_limit_bytes = options.memory_limit_bytes;
   environment_.generate_random = [this] { return random_.draw_bits(); };

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
 #include "runtime/peer_health.h"
 #include "testing/simulation/disk.h"
 #include "testing/simulation/event_queue.h"
@@ -25,6 +25,9 @@ struct SimulationContext {
       : options(simulator_options), random(simulator_options.seed) {}
 
   SimulatorOptions options;
+  ConfigurationPointer initial_configuration = create_initial_configuration(
+      options.node_count - options.worker_count - options.spare_node_count,
+      options.nodes_per_machine);
   Random random;
   EventQueue events;
   std::optional<NodeId> current_node;  // The node whose callback is running.

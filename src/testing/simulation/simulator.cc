@@ -12,7 +12,10 @@ Simulator::Simulator(const SimulatorOptions& options, SoftwareFactory factory)
       disks_(options.node_count),
       network_(context_),
       processes_(options.node_count) {
-  for (NodeId node_id = 0; node_id < options.node_count; ++node_id) start_node(node_id);
+  for (NodeId node_id = 0; node_id < options.node_count; ++node_id) {
+    const bool is_worker = node_id >= options.node_count - options.worker_count;
+    if (is_worker || context_.initial_configuration->contains(node_id)) start_node(node_id);
+  }
 }
 
 Simulator::~Simulator() {

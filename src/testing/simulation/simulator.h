@@ -27,7 +27,7 @@ class Simulator {
   // Builds the software of one node at each of its starts. A crash destroys the returned object.
   using SoftwareFactory = std::function<std::shared_ptr<void>(Environment&)>;
 
-  // Starts every node.
+  // Starts every node but the spare ones.
   Simulator(const SimulatorOptions& options, SoftwareFactory factory);
   Simulator(const Simulator&) = delete;
   Simulator& operator=(const Simulator&) = delete;
