@@ -13,6 +13,8 @@ from pathlib import Path
 SPEC_DIRECTORY = Path(__file__).resolve().parent
 
 RESTORED_NODE_CRASH = "REPLICA_COUNT=3 FIRST_START RESTORED_STORE RESTORED_NODE_CRASHES RESTARTS"
+ONE_TO_THREE = "OLD_NODES=1 NEW_NODES=14"
+THREE_TO_ONE = "OLD_NODES=7 NEW_NODES=8"
 
 # Each configuration is a list of preprocessor definitions. One with an OMIT_ definition must
 # violate an assertion; every other one must have no error.
@@ -70,6 +72,20 @@ CONFIGURATIONS = {
         "REPLICA_COUNT=3 FIRST_START CHECK_RECOVERY OMIT_BOOTSTRAP_HISTORY_FLAG",
     ],
     "claims": ["", "OMIT_TERM_FLOOR", "OMIT_TERM_RECORD", "OMIT_CONFIRMATION"],
+    "resize": [
+        ONE_TO_THREE,
+        THREE_TO_ONE,
+        "OLD_NODES=7 NEW_NODES=14",
+        f"{ONE_TO_THREE} OMIT_TRANSFER",
+        f"{THREE_TO_ONE} OMIT_JOINT_COMMIT",
+        f"{ONE_TO_THREE} OMIT_OLD_MAJORITY",
+        f"{ONE_TO_THREE} OMIT_NEW_MAJORITY",
+        f"{ONE_TO_THREE} OMIT_EPOCH_OF_REPLIES",
+        f"{ONE_TO_THREE} OMIT_RESTART_OF_READ",
+        f"{ONE_TO_THREE} OMIT_RESTART_OF_CATCH_UP",
+        f"{ONE_TO_THREE} OMIT_NEW_SOURCES",
+    ],
+    "resize_ballots": ["", "OMIT_TERM_READ", "OMIT_EPOCH_OF_BALLOT", "OMIT_JOINT_COMMIT"],
     "shared_write": ["", "OMIT_CLAIM", "OMIT_GENERATION"],
     "revocation": [
         "",
