@@ -47,6 +47,13 @@ bool is_job_store_file(const std::filesystem::path& path) {
   }
 }
 
+// Locks `path`, unless `lock` already holds that file. Returns false if another process does.
+bool hold_lock(std::optional<FileDescriptor>& lock, const std::filesystem::path& path, int flags) {
+  std::error_code error;
+  return (lock && equivalent(lock->get_descriptor_path(), path, error)) ||
+         lock.emplace(path, flags).try_lock();
+}
+
 }  // namespace
 
 DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
@@ -64,15 +71,15 @@ void DataDirectory::restore_directory() {
     bind_directory();
   } catch (const std::runtime_error& error) {
     // The directory's owner must be able to lock it.
-    lock_.reset();
+    directory_lock_.reset();
+    file_lock_.reset();
     throw StorageError(error.what());
   }
 }
 
 void DataDirectory::bind_directory() {
-  std::error_code error;
-  const bool is_locked = lock_ && equivalent(lock_->get_descriptor_path(), path_, error);
-  if (!is_locked && !lock_.emplace(path_, O_RDONLY | O_DIRECTORY).try_lock()) {
+  if (!hold_lock(directory_lock_, path_, O_RDONLY | O_DIRECTORY) ||
+      !hold_lock(file_lock_, path_ / "lock", O_RDWR | O_CREAT)) {
     throw StorageError(fmt::format("data directory {} is in use by another node", path_.string()));
   }
   // With two copies, damage to one does not make the directory another node's.
@@ -94,8 +101,9 @@ void DataDirectory::bind_directory() {
 }
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
-  static const std::regex kEntryNames(fmt::format(
-      R"(identity(\.copy)?|positions|cluster-[0-9a-f]{{16}}|jobs\.db{})", kStoreSuffixPattern));
+  static const std::regex kEntryNames(
+      fmt::format(R"(identity(\.copy)?|lock|positions|cluster-[0-9a-f]{{16}}|jobs\.db{})",
+                  kStoreSuffixPattern));
   if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
   return std::ranges::any_of(

@@ -31,7 +31,8 @@ class DataDirectory {
 
   std::filesystem::path path_;
   std::string expected_identity_;
-  std::optional<FileDescriptor> lock_;
+  std::optional<FileDescriptor> directory_lock_;  // It outlasts a deletion of the contents.
+  std::optional<FileDescriptor> file_lock_;       // Only a lock on a file spans NFS hosts.
 };
 
 // True if the parent of `path` is a data directory, and a node uses that name, even if it is

@@ -1,5 +1,6 @@
 #include "node/data_directory.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -27,6 +28,15 @@ TEST(DataDirectoryTest, IsLockedWhileInUseAndBoundToItsNode) {
   EXPECT_THAT(open_directory(7, 2), ThrowsMessage<InputError>(HasSubstr("belongs to")));
   EXPECT_THAT(open_directory(8, 1), ThrowsMessage<InputError>(HasSubstr("belongs to")));
   EXPECT_NO_THROW(open_directory(7, 1)());
+}
+
+// A process on another NFS host holds no lock on the directory itself.
+TEST(DataDirectoryTest, IsRefusedWhileOnlyItsLockFileIsHeld) {
+  const TestDirectory directory;
+  const FileDescriptor lock(directory.get_path() / "lock", O_RDWR | O_CREAT);
+  ASSERT_TRUE(lock.try_lock());
+  EXPECT_THAT([&] { DataDirectory(directory.get_path(), 7, std::nullopt); },
+              ThrowsMessage<StorageError>(HasSubstr("in use")));
 }
 
 TEST(DataDirectoryTest, IsLockedAndBoundAgainAfterItsDeletion) {
