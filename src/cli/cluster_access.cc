@@ -56,6 +56,9 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     if (!body.at("coordinator_id").is_null()) {
       status.coordinator_id = body.at("coordinator_id").get<NodeId>();
     }
+    for (const client::Json& worker : body.value("workers", client::Json::array())) {
+      status.worker_addresses[worker.at("id")] = worker.at("address");
+    }
   } catch (const client::ConnectionRefusedError& error) {
     status.detail = error.what();
     status.has_refused_connection = true;

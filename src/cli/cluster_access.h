@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -28,6 +29,7 @@ struct NodeStatus {
   bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   std::optional<NodeId> coordinator_id;
+  std::map<NodeId, std::string> worker_addresses;
 };
 
 // Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.

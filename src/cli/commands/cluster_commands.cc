@@ -130,6 +130,10 @@ void print_cluster_status(const Json& cluster) {
   }
   fmt::print("{} of {} nodes are healthy.\n", cluster.at("healthy_count").dump(),
              cluster.at("nodes").size());
+  for (const Json& worker : cluster.at("workers")) {
+    fmt::print("Worker {} runs at {}.\n", worker.at("id").dump(),
+               escape_for_terminal(worker.value("address", "")));
+  }
 }
 
 }  // namespace
@@ -279,7 +283,10 @@ ExitStatus run_cluster_status(const Options& options) {
   record_running_nodes(managed_cluster);
   const ClusterConfig& config = managed_cluster.config;
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
-  Json cluster = {{"coordinator_id", nullptr}, {"healthy_count", 0}, {"nodes", Json::array()}};
+  Json cluster = {{"coordinator_id", nullptr},
+                  {"healthy_count", 0},
+                  {"nodes", Json::array()},
+                  {"workers", Json::array()}};
   std::size_t healthy_count = 0;
   for (const NodeConfig& node : config.nodes) {
     const NodeStatus& status = statuses[node.id];
@@ -287,6 +294,12 @@ ExitStatus run_cluster_status(const Options& options) {
     if (status.state != NodeState::kHealthy) continue;
     cluster["healthy_count"] = ++healthy_count;
     if (status.coordinator_id) cluster["coordinator_id"] = *status.coordinator_id;
+    // The coordinator has the newest roster.
+    if (healthy_count > 1 && status.coordinator_id != node.id) continue;
+    cluster["workers"].clear();
+    for (const auto& [id, address] : status.worker_addresses) {
+      cluster["workers"].push_back({{"id", id}, {"address", address}});
+    }
   }
   if (options.output_format == OutputFormat::kJson) {
     fmt::print("{}", format_json_line(cluster));
