@@ -144,4 +144,14 @@ RecoveryDecision decide_recovery(const RecoverySituation& situation) {
                       situation.mismatch_count, situation.mismatch_detail)};
 }
 
+// A replay also reads and sends logged input, and has neither balancing nor a lookahead. See
+// journal/streamed-replay.md.
+std::uint64_t estimate_cost(const Resumption& resumption) {
+  return resumption.repeated_work + resumption.replayed_work + (resumption.replayed_work / 2);
+}
+
+std::size_t choose_resumption(std::span<const Resumption> resumptions) {
+  return std::ranges::min_element(resumptions, {}, estimate_cost) - resumptions.begin();
+}
+
 }  // namespace neroli

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -63,5 +64,18 @@ struct RecoveryDecision {
 // is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
 // It also fails if its attempts keep ending in a mismatch. Performs no I/O and reads no clock.
 RecoveryDecision decide_recovery(const RecoverySituation& situation);
+
+// One way for a search to reach its newest state again: the members replay the lost parts of some
+// state's input, and search on from there. A new start has no replay. Work has any one unit.
+struct Resumption {
+  std::uint64_t replayed_work = 0;
+  std::uint64_t repeated_work = 0;
+};
+
+// Returns the work of ordinary rounds that takes as long as `resumption`.
+std::uint64_t estimate_cost(const Resumption& resumption);
+
+// Returns the index of the first of the cheapest `resumptions`, which must not be empty.
+std::size_t choose_resumption(std::span<const Resumption> resumptions);
 
 }  // namespace neroli

@@ -257,7 +257,8 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
                       .has_machines = share_.get_share() && !share_.is_share_empty(),
-                      .first_rejected_step = failure_policy_.get_first_rejected_step()};
+                      .first_rejected_step = failure_policy_.get_first_rejected_step(),
+                      .units = node_.get_job(request_.job_id)->units};
   if (update_invitation_terms(input)) return schedule_recovery({});
   const RecoverySituation situation = describe_situation(input);
   RecoveryDecision decision = decide_recovery(situation);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 #include "engine/round/step_cache.h"
+#include "jobs/recovery_policy.h"
 
 namespace neroli {
 namespace {
@@ -74,6 +76,20 @@ void choose_widths(const wire::SearchState& state, bool has_machines, const Node
                                         : find_fastest_width(lost, node.tuning));
 }
 
+void distribute_replay(const wire::SearchState& state, const RecoveryInput& input,
+                       const NodeResources& node, PlannedReplay& replay) {
+  choose_widths(state, input.has_machines, node, replay);
+  if (input.units.prefixes && input.units.representation_id == state.representation_id()) {
+    record_probe("engine.deal_units");
+    deal_units(*input.units.prefixes, node.tuning, replay.plan);
+  }
+  std::uint64_t capacity_bytes = node.tuning.run_memory_bytes.value_or(node.memory.max_run_bytes);
+  for (const wire::MemberId& member : std::span(input.members).first(replay.plan.replay_width()))
+    capacity_bytes = std::min(capacity_bytes, input.replies.at(member.node_id()).capacity_bytes());
+  constexpr std::uint64_t kBatchesPerCapacity = 8;
+  divide_into_batches(capacity_bytes / kBatchesPerCapacity * replay.plan.replay_width(), replay);
+}
+
 bool have_all_restarted(const InviteReplies& replies) {
   return std::ranges::all_of(replies,
                              [](const auto& entry) { return entry.second.counters().empty(); });
@@ -109,6 +125,10 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
     request_checkpoint(state);
 }
 
+double compute_replayed_share(const PlannedReplay& replay) {
+  return static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
+}
+
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
@@ -127,8 +147,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
                    const NodeResources& node, RecoveryPlan& plan) {
   const double holder_count = replay.plan.steps(0).snapshots_size();
   const bool replays = replay.plan.steps_size() > 1;
-  plan.replayed_share =
-      static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
+  plan.replayed_share = compute_replayed_share(replay);
   // Beside a replay of most of the work, an estimate could count more than one whole search.
   const bool estimates_lost_work = replays && plan.replayed_share < 0.5;
   plan.counters = recover_counters(
@@ -143,7 +162,6 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   plan.is_recovery = !plan.is_handover;
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
 
-  plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
   // While failures recur, the next one comes before a restarted node could get ranges. Among few
   // members, it would do more work than they do during this delay.
   constexpr std::size_t kMaxWaitingMemberCount = 3;
@@ -178,6 +196,57 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   *join.mutable_replay() = std::move(replay.plan);
 }
 
+struct RestorableState {
+  const wire::SearchState* state = nullptr;
+  PlannedReplay replay;
+  Resumption resumption;
+};
+
+// Returns the best state that the listings can restore, and then the earlier ones of its history
+// that could cost less.
+std::vector<RestorableState> list_restorable_states(
+    const RecoveryInput& input, const std::vector<const wire::InviteReply*>& listings,
+    std::uint64_t recovery_count) {
+  std::vector<RestorableState> states;
+  for (const wire::SearchState* state : list_states(input)) {
+    Resumption resumption;
+    if (!states.empty()) {
+      const RestorableState& newest = states.front();
+      if (state->step() >= newest.state->step() ||
+          get_history_id(*state, state->step()) != get_history_id(*newest.state, state->step()))
+        continue;
+      const auto loads =
+          std::span(newest.replay.step_loads).first(newest.state->step() - state->step());
+      resumption.repeated_work = std::reduce(loads.begin(), loads.end());
+      if (estimate_cost(resumption) >= estimate_cost(newest.resumption)) break;
+    }
+    std::optional<PlannedReplay> replay =
+        plan_replay(*state, listings, listings.size() - input.draining_node_count,
+                    !input.is_solution_known && state->solution_keys().empty());
+    const std::uint64_t attempt_count =
+        recovery_count - get_sum(state->counters(), kRecoveryCounter);
+    if (!replay || is_replay_diverging(*state, *replay, attempt_count)) {
+      record_probe("engine.skip_unrecoverable_state");
+      continue;
+    }
+    resumption.replayed_work = replay->replayed_load;
+    states.push_back({state, std::move(*replay), resumption});
+  }
+  return states;
+}
+
+// Returns null if a new start is cheapest. Precondition: `states` is not empty.
+RestorableState* choose_state(std::vector<RestorableState>& states) {
+  std::vector<Resumption> resumptions;
+  std::ranges::transform(states, std::back_inserter(resumptions), &RestorableState::resumption);
+  // The loads before a checkpoint are only guessed, because their output entries can be gone.
+  if (const PlannedReplay& replay = states.front().replay; replay.checkpoint_step == 0)
+    resumptions.push_back({.repeated_work = replay.total_load});
+  const std::size_t index = choose_resumption(resumptions);
+  if (index > 0) record_probe("engine.repeat_instead_of_replay");
+  return index < states.size() ? &states[index] : nullptr;
+}
+
 }  // namespace
 
 const wire::SearchState& find_newest_state(const RecoveryInput& input) {
@@ -194,18 +263,16 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
       plan.epoch = std::max(plan.epoch, entry.epoch() + 1);
   }
   plan.counters = recover_counters(input.replies, input.known_counters, 0);
-  for (const wire::SearchState* state : list_states(input)) {
-    std::optional<PlannedReplay> replay =
-        plan_replay(*state, listings, listings.size() - input.draining_node_count,
-                    !input.is_solution_known && state->solution_keys().empty());
-    const std::uint64_t attempt_count =
-        get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);
-    if (replay && !is_replay_diverging(*state, *replay, attempt_count)) {
-      choose_widths(*state, input.has_machines, node, *replay);
-      complete_plan(*state, input, std::move(*replay), node, plan);
+  std::vector<RestorableState> states =
+      list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
+  if (!states.empty()) {
+    plan.max_delay = choose_max_delay(*states.front().state, input,
+                                      compute_replayed_share(states.front().replay));
+    if (RestorableState* const chosen = choose_state(states)) {
+      distribute_replay(*chosen->state, input, node, chosen->replay);
+      complete_plan(*chosen->state, input, std::move(chosen->replay), node, plan);
       return plan;
     }
-    record_probe("engine.skip_unrecoverable_state");
   }
   plan.is_recovery = input.has_started || get_sum(plan.counters, kExpandedCounter) > 0;
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);

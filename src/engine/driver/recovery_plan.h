@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/protocol/round_summary.h"
+#include "engine/replay/replay_partition.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
@@ -25,6 +26,7 @@ struct RecoveryInput {
   bool has_machines = false;  // The driver has a share that is not empty.
   // The input of this step and of later ones can be wrong.
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
+  UnitList units = {};  // The driver's.
 };
 
 struct RecoveryPlan {
@@ -41,8 +43,8 @@ struct RecoveryPlan {
 // Returns the newest state of `input`, or an empty one if there is none.
 const wire::SearchState& find_newest_state(const RecoveryInput& input);
 
-// Chooses the newest state whose input the members can restore. Takes time in proportion to the
-// listed entries.
+// Chooses among the states whose input the members can restore, and a new start, by their estimated
+// cost. Takes time in proportion to the listed entries.
 RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node);
 
 // Returns the job's counters. They include the work of the aborted round, with an estimate for the

@@ -42,6 +42,7 @@ struct MemberJob {
   std::shared_ptr<CopyReceiver> copy_receiver;
   StepCache step_cache = {};
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
+  UnitList units = {};                                 // Of the last round that had any.
 };
 
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below

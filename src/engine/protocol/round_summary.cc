@@ -15,8 +15,9 @@ void add_sum(SumList& sums, int index, std::uint64_t value) {
   sums[index] += value;
 }
 
-void add_sums(SumList& sums, const SumList& addends) {
-  for (int index = addends.size() - 1; index >= 0; --index) add_sum(sums, index, addends[index]);
+void add_sums(SumList& sums, const SumList& addends, int first_index) {
+  for (int index = addends.size() - 1; index >= 0; --index)
+    add_sum(sums, first_index + index, addends[index]);
 }
 
 KeyDigest get_digest(const SumList& digests, RunRole role) {

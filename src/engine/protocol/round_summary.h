@@ -46,7 +46,7 @@ using SumList = google::protobuf::RepeatedField<std::uint64_t>;
 
 std::uint64_t get_sum(const SumList& sums, int index);
 void add_sum(SumList& sums, int index, std::uint64_t value);
-void add_sums(SumList& sums, const SumList& addends);
+void add_sums(SumList& sums, const SumList& addends, int first_index = 0);
 
 KeyDigest get_digest(const SumList& digests, RunRole role);
 void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);

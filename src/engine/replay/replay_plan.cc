@@ -13,6 +13,7 @@
 #include "engine/balance/load_profile.h"
 #include "engine/log/entry_listing.h"
 #include "engine/protocol/search_history.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 namespace {
@@ -83,6 +84,7 @@ class ReplayPlanner {
       read_entries(step);
       wire::ReplayStep planned;
       planned.set_step(step);
+      const std::uint64_t later_load = result_.replayed_load;
       IntervalSet intervals(is_search_ended(state_) ? 0 : 1);
       if (step < state_.step()) {
         intervals = trace_steps.contains(step) ? find_untraced_intervals(entries_, readers_.size())
@@ -92,6 +94,7 @@ class ReplayPlanner {
             intervals == missing_input_ && later_seeds_.empty())
           return std::nullopt;
         result_.total_load += step_load_;
+        result_.step_loads.push_back(step_load_);
         if (result_.checkpoint_step == 0) result_.unprotected_load += step_load_;
       }
       if (result_.checkpoint_step == 0 && has_whole_checkpoint(entries_, seeds_))
@@ -103,6 +106,7 @@ class ReplayPlanner {
       if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;
       *planned.mutable_intervals() = coder_.encode_next(intervals);
       *result_.plan.add_steps() = std::move(planned);
+      result_.replayed_loads.push_back(result_.replayed_load - later_load);
     }
     return std::move(result_);
   }
@@ -232,6 +236,30 @@ std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
     if (needs_trace) trace_steps.insert(layer.step());
   }
   return ReplayPlanner(state, listings, member_count).plan_steps(trace_steps);
+}
+
+void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay) {
+  // Most of the sources are candidates, and no representation has more bytes per key.
+  const std::uint64_t max_load = max_byte_count / kRecordBytesPerKey * kRoleLoads[kCandidateRole];
+  const std::vector<std::uint64_t>& loads = replay.replayed_loads;
+  std::uint64_t batch_load = 0;
+  for (int index = replay.plan.steps_size() - 1; index >= 0; --index) {
+    // The open step lacks about as much input as the step before it has read.
+    const std::uint64_t load = loads[index == 0 && loads.size() > 1 ? 1 : index];
+    const bool begins_batch = batch_load > 0 && batch_load + load > max_load;
+    replay.plan.mutable_steps(index)->set_begins_batch(begins_batch);
+    batch_load = load + (begins_batch ? 0 : batch_load);
+  }
+}
+
+bool stays_with_holder(const wire::ReplayPlan& plan, const wire::ReplayStep& step,
+                       const wire::SnapshotSource& source) {
+  return step.step() + 1 >= plan.steps(0).step() && !source.is_copy() &&
+         source.holder() < plan.resume_width();
+}
+
+IntervalSet list_source_intervals(const wire::SnapshotSource& source) {
+  return IntervalDeltaCoder().decode_next(source.intervals());
 }
 
 bool contains_slot(const wire::OutputSources& sources, Slot slot) {

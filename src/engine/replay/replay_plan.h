@@ -7,6 +7,7 @@
 
 #include "engine/protocol/engine.pb.h"
 #include "engine/protocol/exchange_grid.h"
+#include "engine/protocol/interval_set.h"
 
 namespace neroli {
 
@@ -16,6 +17,8 @@ struct PlannedReplay {
   std::uint64_t total_load = 0;        // Of all earlier steps.
   std::uint64_t unprotected_load = 0;  // Of those since checkpoint_step.
   std::uint64_t checkpoint_step = 0;   // The newest checkpoint that the listings have whole, or 0.
+  std::vector<std::uint64_t> step_loads;      // Of all members, by earlier step, descending.
+  std::vector<std::uint64_t> replayed_loads;  // By element of plan.steps.
 };
 
 // Works backward from the step of `state`, and finds the prefixes of each step that must run again
@@ -29,6 +32,17 @@ struct PlannedReplay {
 std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
                                          const std::vector<const wire::InviteReply*>& listings,
                                          std::size_t member_count, bool needs_trace);
+
+// Sets begins_batch so that the sources of one batch take at most about `max_byte_count` bytes,
+// unless it has only one step.
+void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay);
+
+// Returns true if the holder of `source`, a snapshot of `step`, owns its intervals after the
+// replay. A survivor keeps its ranges, even if the failure found it one step behind the others.
+bool stays_with_holder(const wire::ReplayPlan& plan, const wire::ReplayStep& step,
+                       const wire::SnapshotSource& source);
+
+IntervalSet list_source_intervals(const wire::SnapshotSource& source);
 
 bool contains_slot(const wire::OutputSources& sources, Slot slot);
 

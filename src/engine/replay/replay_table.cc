@@ -1,21 +1,16 @@
 #include "engine/replay/replay_table.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
-#include <tuple>
 #include <utility>
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
-#include "engine/log/seed_snapshot.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
 namespace neroli {
 namespace {
-
-constexpr std::uint64_t kFirstReplayRound = 2;
 
 void move_runs(RunTable source, RunTable& destination) {
   for (const RunRole role : kRunRoles)
@@ -30,19 +25,6 @@ SumList sum_run_digests(const RunTable& runs) {
     for (const auto& run : runs[role]) add_digest(digests, role, run->get_digest());
   }
   return digests;
-}
-
-// Adds the digests of `tables`, which are by step, to report.loaded_digests.
-void report_loaded_digests(const std::vector<RunTable>& tables, wire::RoundSummary& report) {
-  for (int index = 0; index < std::ssize(tables); ++index) {
-    const SumList digests = sum_run_digests(tables[index]);
-    for (int offset = 0; offset < digests.size(); ++offset)
-      add_sum(*report.mutable_loaded_digests(), index * kSumsPerStep + offset, digests[offset]);
-  }
-}
-
-IntervalSet list_source_intervals(const wire::SnapshotSource& source) {
-  return IntervalDeltaCoder().decode_next(source.intervals());
 }
 
 }  // namespace
@@ -64,16 +46,32 @@ ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slo
   for (const wire::ReplayStep& step : plan_.steps())
     intervals_.push_back(coder.decode_next(step.intervals()));
   std::ranges::reverse(intervals_);
+  if (!plan_.unit_owners().empty()) {
+    unit_pieces_.replayed = {{plan_.unit_prefixes().begin(), plan_.unit_prefixes().end()},
+                             {plan_.unit_owners().begin(), plan_.unit_owners().end()}};
+  }
 }
 
 const wire::ReplayStep& ReplayTable::get_step(std::size_t index) const {
   return plan_.steps(static_cast<int>(get_open_index() - index));
 }
 
-// A survivor keeps its ranges, even if the failure found it one step behind the others.
-bool ReplayTable::stays_with_holder(std::size_t index, const wire::SnapshotSource& source) const {
-  return get_step(index).step() + 1 >= state_.step() && !source.is_copy() &&
-         source.holder() < plan_.resume_width();
+std::uint64_t ReplayTable::get_representation_id(std::size_t index) const {
+  return get_input_representation_id(state_, get_step(index).step());
+}
+
+bool ReplayTable::has_units(std::size_t index) const {
+  return !plan_.unit_owners().empty() && get_representation_id(index) == state_.representation_id();
+}
+
+const ReplayTable::Pieces& ReplayTable::get_pieces(std::size_t index) const {
+  return has_units(index) ? unit_pieces_ : sampled_pieces_;
+}
+
+std::size_t ReplayTable::find_batch_end(std::size_t index) const {
+  ++index;
+  while (index < intervals_.size() && !get_step(index).begins_batch()) ++index;
+  return index;
 }
 
 std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
@@ -81,16 +79,19 @@ std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
   OwnedIntervals assignments;
   const std::size_t min_index = std::max<std::size_t>(get_open_index(), 1) - 1;
   for (std::size_t earlier = index + 1; earlier-- > min_index;) {
+    if (get_representation_id(earlier) != get_representation_id(index)) break;
     std::vector<PrefixInterval> held;
     for (const wire::SnapshotSource& source : get_step(earlier).snapshots()) {
-      if (!stays_with_holder(earlier, source)) continue;
+      if (!stays_with_holder(plan_, get_step(earlier), source)) continue;
       const IntervalSet own = intersect_intervals(list_source_intervals(source), intervals);
       assign_intervals(own, source.holder(), assignments);
       held.insert(held.end(), own.begin(), own.end());
     }
     intervals = subtract_intervals(intervals, merge_intervals(std::move(held)));
   }
-  assign_intervals(intervals, index == get_open_index() ? open_pieces_ : pieces_, assignments);
+  const Pieces& pieces = get_pieces(index);
+  assign_intervals(intervals, index == get_open_index() ? pieces.open : pieces.replayed,
+                   assignments);
   return build_partition_map(std::move(assignments));
 }
 
@@ -123,68 +124,59 @@ RoundPlan ReplayTable::plan_round() {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
   input->slot = slot_;
-  input->compresses_routed_runs = state_.table_load() > 0;
+  input->compresses_routed_runs = state_.table_load() > 0 && context_->node.shrinks_sent_records;
   RoundPlan plan;
   plan.input = std::move(input);
   if (phase_ == Phase::kLoad) plan_load(plan);
-  for (std::size_t index = 0; phase_ == Phase::kCollect && index < loaded_runs_.size(); ++index) {
+  if (phase_ == Phase::kCollect) plan_collection(plan);
+  return plan;
+}
+
+// The first batch has the oldest snapshots, and the last step has the newest load.
+void ReplayTable::plan_load(RoundPlan& plan) {
+  sources_ = find_replay_sources(plan_, slot_, std::exchange(entries_, {}));
+  const std::size_t batch_end = find_batch_end(0);
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    report_.set_source_count(report_.source_count() + sources_[index].size());
+    if (!has_units(index) &&
+        (index < batch_end || index == get_open_index() || has_units(index + 1)))
+      read_sources(plan, index);
+  }
+}
+
+void ReplayTable::plan_collection(RoundPlan& plan) {
+  if (step_index_ > 0) record_probe("engine.collect_later_batch");
+  for (std::size_t index = 0; index < loaded_runs_.size(); ++index) {
     if (loaded_runs_[index] == RunTable()) continue;
     add_transfers(plan, index,
                   {.content = EntryContent{std::exchange(loaded_runs_[index], {})},
                    .owners = build_map(index, intervals_[index])});
   }
-  return plan;
+  for (std::size_t index = step_index_, end = find_batch_end(index); index < end; ++index)
+    read_sources(plan, index);
 }
 
-void ReplayTable::plan_load(RoundPlan& plan) {
-  std::multimap<std::tuple<int, std::uint64_t, std::uint64_t>, EntryPointer> entries;
-  for (const EntryPointer& entry : std::exchange(entries_, {})) {
-    entries.insert(
-        {{entry->header.kind(), get_input_step(entry->header), entry->header.attempt_id()}, entry});
-  }
-  const auto take_source = [&](wire::EntryKind kind, std::size_t index, std::uint64_t attempt_id,
-                               const auto& is_source) -> EntryPointer {
-    const auto [first, last] = entries.equal_range({kind, get_step(index).step(), attempt_id});
-    const auto found = std::find_if(
-        first, last, [&](const auto& element) { return is_source(element.second->header); });
-    if (found == last) return nullptr;
-    report_.set_source_count(report_.source_count() + 1);
-    return found->second;
-  };
-  for (std::size_t index = 0; index < intervals_.size(); ++index) {
-    for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
-      const auto is_source = [&](const wire::EntryHeader& header) {
-        return source.holder() == slot_ && source.slot() == header.slot() &&
-               source.is_seed() == header.is_seed();
-      };
-      if (const auto entry =
-              take_source(wire::ENTRY_KIND_SNAPSHOT, index, source.attempt_id(), is_source)) {
-        load_snapshot(plan, index, source, entry);
-      }
-    }
-    for (const wire::OutputSources& sources : get_step(index).outputs()) {
-      const auto is_source = [&](const wire::EntryHeader& header) {
-        const auto holder = sources.holders().find(header.slot());
-        return contains_slot(sources, header.slot()) &&
-               (holder == sources.holders().end() || holder->second == slot_);
-      };
-      if (const auto entry =
-              take_source(wire::ENTRY_KIND_OUTPUT, index, sources.attempt_id(), is_source)) {
-        load_output(plan, index + 1, sources, entry);
-      }
+void ReplayTable::read_sources(RoundPlan& plan, std::size_t index) {
+  for (const ReplaySource& source : std::exchange(sources_[index], {})) {
+    if (source.snapshot != nullptr) {
+      read_snapshot(plan, index, *source.snapshot, source.entry);
+    } else {
+      read_output(plan, index, *source.outputs, source.entry);
     }
   }
 }
 
-void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
+void ReplayTable::read_snapshot(RoundPlan& plan, std::size_t index,
                                 const wire::SnapshotSource& source, const EntryPointer& entry) {
   const IntervalSet intervals = list_source_intervals(source);
   const bool is_whole = intervals == decode_intervals(entry->header.covered());
-  const bool stays = stays_with_holder(index, source);
+  const bool stays = stays_with_holder(plan_, get_step(index), source);
   if (source.is_seed()) record_probe("engine.replay_seed");
   if (index == get_open_index() && entry->header.has_seeds()) report_seeds(*entry, is_whole);
   EntryContent content = entry->content;
-  if (!content.file && is_whole) {
+  if (!content.file && is_whole && (stays || phase_ == Phase::kLoad)) {
+    add_sums(*report_.mutable_loaded_digests(), sum_run_digests(content.runs),
+             static_cast<int>(index) * kSumsPerStep);
     move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
   } else {
     record_probe("engine.read_snapshot");
@@ -192,9 +184,7 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
   std::erase_if(content.blocks, [&](const LogBlock& block) {
     return !have_overlap({&block.bounds, 1}, intervals);
   });
-  add_transfers(plan, index,
-                {.content = std::move(content), .owners = build_own_map(intervals), .entry = entry},
-                /*is_routed_later=*/!stays);
+  read_content(plan, index, {.content = std::move(content), .entry = entry}, intervals, stays);
 }
 
 // In loaded_digests, the steps are followed by the sum of LogEntry::cut_digests, and by the count
@@ -221,25 +211,30 @@ void ReplayTable::verify_open_input(wire::RoundSummary summary) const {
   verify_restored_input(state_, summary, has_original_input(), has_seeds_ && !has_cut_digests);
 }
 
-void ReplayTable::load_output(RoundPlan& plan, std::size_t index,
+void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
                               const wire::OutputSources& sources, const EntryPointer& entry) {
   // What was sent to another source lies in the intervals that it kept, which are not missing.
   EntryContent content = entry->content;
   std::erase_if(content.blocks,
                 [&](const LogBlock& block) { return contains_slot(sources, block.destination); });
   if (content.blocks.empty()) return;
-  add_transfers(plan, index,
-                {.content = std::move(content),
-                 .owners = build_own_map(list_missing_input(index)),
-                 .entry = entry},
-                /*is_routed_later=*/true);
+  read_content(plan, index, {.content = std::move(content), .entry = entry},
+               list_missing_input(index), /*stays=*/false);
+}
+
+void ReplayTable::read_content(RoundPlan& plan, std::size_t index, Transfer transfer,
+                               const IntervalSet& intervals, bool stays) const {
+  const bool knows_owners = phase_ == Phase::kCollect;
+  transfer.owners = knows_owners ? build_map(index, intervals) : build_own_map(intervals);
+  transfer.digest_index = static_cast<int>(index) * kSumsPerStep;
+  add_transfers(plan, index, std::move(transfer), /*is_routed_later=*/!knows_owners && !stays);
 }
 
 // The tags number the elements of input_runs_, and then those of loaded_runs_.
 void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, Transfer transfer,
                                 bool is_routed_later) const {
   transfer.tag = 1 + index + (is_routed_later ? input_runs_.size() : 0);
-  transfer.representation_id = get_input_representation_id(state_, get_step(index).step());
+  transfer.representation_id = get_representation_id(index);
   add_transfer_tasks(std::move(transfer), context_->node.memory, plan.tasks);
 }
 
@@ -266,11 +261,7 @@ void ReplayTable::add_result(TaskResult& result) {
 
 void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
                                   SpeedEstimate& /*speed*/) {
-  if (phase_ == Phase::kLoad) {
-    sample_load(loaded_runs_, report_);
-    report_loaded_digests(loaded_runs_, report_);
-    report_loaded_digests(input_runs_, report_);
-  }
+  if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
   if (phase_ == Phase::kLoad || phase_ == Phase::kCollect) return;
   for (int offset = 0; slot_ == 0 && offset < kSumsPerStep; ++offset) {
     get_report().add_expected_digests(
@@ -292,12 +283,14 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   if (phase_ == Phase::kResume) *state_.mutable_counters() = summary.total_counters();
   add_sums(*state_.mutable_counters(), summary.counters());
   state_.set_round(state_.round() + 1);
+  add_sums(input_digests_, summary.loaded_digests());
+  has_seeds_ |= summary.has_seeds();
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
-    input_digests_ = summary.loaded_digests();
-    has_seeds_ = summary.has_seeds();
-    pieces_ = distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
-    open_pieces_ = choose_open_pieces();
+    sampled_pieces_.replayed =
+        distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
+    for (Pieces* pieces : {&sampled_pieces_, &unit_pieces_})
+      pieces->open = choose_open_pieces(pieces->replayed);
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
@@ -311,6 +304,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
     phase_ = Phase::kFinished;
   } else {
     if (phase_ == Phase::kReplay) end_replayed_step(summary);
+    if (phase_ == Phase::kCollect) collected_step_count_ = find_batch_end(step_index_);
     begin_next_step();
   }
 }
@@ -326,16 +320,16 @@ void ReplayTable::end_replayed_step(const wire::RoundSummary& summary) {
 }
 
 // Members without ranges replace the lost ones, if there are enough of them.
-PartitionMap ReplayTable::choose_open_pieces() const {
+PartitionMap ReplayTable::choose_open_pieces(PartitionMap pieces) const {
   std::vector<Slot> empty_slots(plan_.resume_width());
   std::iota(empty_slots.begin(), empty_slots.end(), 0);
   for (std::size_t index = std::max<std::size_t>(get_open_index(), 1) - 1;
        index <= get_open_index(); ++index) {
     for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
-      if (stays_with_holder(index, source)) std::erase(empty_slots, source.holder());
+      if (stays_with_holder(plan_, get_step(index), source))
+        std::erase(empty_slots, source.holder());
     }
   }
-  PartitionMap pieces = pieces_;
   if (empty_slots.empty() || plan_.resume_width() < plan_.previous_width()) return pieces;
   record_probe("engine.replace_lost_members");
   for (std::size_t index = 0; index < pieces.owners.size(); ++index) {
@@ -349,11 +343,12 @@ PartitionMap ReplayTable::choose_open_pieces() const {
 
 void ReplayTable::begin_next_step() {
   const NodeResources& node = context_->node;
-  for (; step_index_ < get_open_index(); ++step_index_) {
+  const Pieces& open_pieces = get_pieces(get_open_index());
+  for (; step_index_ < std::min(collected_step_count_, get_open_index()); ++step_index_) {
     const std::uint64_t step = get_step(step_index_).step();
     const bool has_holders =
         step + 1 == state_.step() &&
-        (!get_step(step_index_).snapshots().empty() || open_pieces_ != pieces_);
+        (!get_step(step_index_).snapshots().empty() || open_pieces.open != open_pieces.replayed);
     const std::uint32_t width = has_holders ? plan_.resume_width() : plan_.replay_width();
     if (intervals_[step_index_].empty() || slot_ >= width) continue;
 
@@ -369,9 +364,12 @@ void ReplayTable::begin_next_step() {
                              std::exchange(input_runs_[step_index_], {}));
     break;
   }
-  state_.set_round(kFirstReplayRound + step_index_);
+  // The members skip different steps, so each step has a round for its batch, and one of its own.
+  const bool is_collected = step_index_ < collected_step_count_;
+  state_.set_round((2 * step_index_) + (is_collected ? 2 : 1));
   phase_ = step_index_ < get_open_index() ? Phase::kReplay : Phase::kResume;
-  if (phase_ == Phase::kResume)
+  if (!is_collected) phase_ = Phase::kCollect;
+  if (phase_ != Phase::kReplay)
     grid_ = choose_exchange_grid(state_.members_size(), 0, node.node_count, node.tuning);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/replay/replay_partition.h"
+#include "engine/replay/replay_sources.h"
 #include "engine/round/member_table.h"
 
 namespace neroli {
@@ -14,9 +15,9 @@ namespace neroli {
 class ReplayTable final : public RoundTable {
  public:
   enum class Phase : std::uint8_t {
-    kLoad,     // All members read their sources, and report samples of them.
-    kCollect,  // All members send those runs to their owners.
-    kReplay,   // A few members run one round per lost step. The others skip these rounds.
+    kLoad,     // All members find their sources, and report samples of some.
+    kCollect,  // All members send the sources of one batch of steps to their owners.
+    kReplay,   // A few members run one round per step of that batch. The others skip these rounds.
     kResume,   // All members report the digests of the restored input.
     kFinished,
   };
@@ -48,28 +49,45 @@ class ReplayTable final : public RoundTable {
   void end_round(const wire::RoundSummary& summary) override;
 
  private:
+  // The owners of the prefixes that stay with no holder.
+  struct Pieces {
+    PartitionMap replayed;
+    PartitionMap open;  // From the open step on.
+  };
+
   // Steps are indexed in ascending order. The last one is the open step.
   [[nodiscard]] const wire::ReplayStep& get_step(std::size_t index) const;
   [[nodiscard]] std::size_t get_open_index() const { return intervals_.size() - 1; }
-  [[nodiscard]] bool stays_with_holder(std::size_t index, const wire::SnapshotSource& source) const;
+  // Returns the representation of a step's input.
+  [[nodiscard]] std::uint64_t get_representation_id(std::size_t index) const;
+  // Returns true if the plan has the pieces of a step, which then needs no samples.
+  [[nodiscard]] bool has_units(std::size_t index) const;
+  [[nodiscard]] const Pieces& get_pieces(std::size_t index) const;
+  [[nodiscard]] std::size_t find_batch_end(std::size_t index) const;
   // Returns the owners of `intervals` in a step.
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_map(std::size_t index,
                                                               IntervalSet intervals) const;
 
   void plan_load(RoundPlan& plan);
-  void load_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
+  void plan_collection(RoundPlan& plan);
+  // Does nothing if an earlier round has read them.
+  void read_sources(RoundPlan& plan, std::size_t index);
+  void read_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
                      const EntryPointer& entry);
   [[nodiscard]] int get_cut_digest_index() const;
   void report_seeds(const LogEntry& snapshot, bool is_whole);
   void verify_open_input(wire::RoundSummary summary) const;
-  void load_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
+  void read_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
                    const EntryPointer& entry);
+  // `stays` is true if this member owns `intervals`.
+  void read_content(RoundPlan& plan, std::size_t index, Transfer transfer,
+                    const IntervalSet& intervals, bool stays) const;
   void add_transfers(RoundPlan& plan, std::size_t index, Transfer transfer,
                      bool is_routed_later = false) const;
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_own_map(
       const IntervalSet& intervals) const;
   [[nodiscard]] IntervalSet list_missing_input(std::size_t index) const;
-  [[nodiscard]] PartitionMap choose_open_pieces() const;
+  [[nodiscard]] PartitionMap choose_open_pieces(PartitionMap pieces) const;
   void begin_next_step();
   void end_replayed_step(const wire::RoundSummary& summary);
   // Returns true if the open step's input is the runs that state_.expected_digests describe.
@@ -79,20 +97,22 @@ class ReplayTable final : public RoundTable {
   Slot slot_;
   wire::SearchState state_;
   wire::ReplayPlan plan_;
-  EntryList entries_;
-  std::vector<IntervalSet> intervals_;  // By step: those that run.
+  EntryList entries_;                               // Until the first round.
+  std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.
+  std::vector<IntervalSet> intervals_;              // By step: those that run.
 
   Phase phase_ = Phase::kLoad;
   ExchangeGrid grid_;
   wire::RoundSummary report_;
-  PartitionMap pieces_;
-  PartitionMap open_pieces_;           // Their owners from the open step on.
-  std::vector<RunTable> loaded_runs_;  // By step: from this node's sources.
+  Pieces sampled_pieces_;
+  Pieces unit_pieces_;
+  std::vector<RunTable> loaded_runs_;  // By step: from this node's sources, for the samples.
   std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
   // By step and role: of all members' input. Only the driver, which skips no round, has them all.
   SumList input_digests_;
   bool has_seeds_ = false;  // In the open step's input.
   std::size_t step_index_ = 0;
+  std::size_t collected_step_count_ = 0;
   std::shared_ptr<MemberTable> step_table_;
 };
 

@@ -34,6 +34,11 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool has_large_input() const override;
   [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
 
+  // Returns null unless the members balance tables.
+  [[nodiscard]] const std::shared_ptr<const std::vector<KeyWord>>& get_unit_prefixes() const {
+    return unit_prefixes_;
+  }
+
   // Returns true if the next round is one task, on this member alone, and saves no snapshot.
   [[nodiscard]] bool is_single_task_round() const;
 

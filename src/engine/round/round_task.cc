@@ -330,6 +330,7 @@ void run_task(const RoundInput& input, const PlanTask& task, TaskResult& result)
 void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskResult& result) {
   result.tag = transfer.tag;
   const PartitionMap& map = *transfer.owners;
+  SumList digests;
   visit_content(transfer.content, nullptr, [&](RunRole role, const Run& run) {
     // split_run also verifies the content, so that a replay can remove an entry that is wrong.
     std::vector<OwnedRun> parts =
@@ -338,9 +339,13 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
             : input.context->prepared->catalog.split_run(
                   RepresentationChoice::decode_id(transfer.representation_id), run, map);
     for (OwnedRun& part : parts) {
-      if (part.owner != kNoOwner) route_run(std::move(part), role, input, result);
+      if (part.owner == kNoOwner) continue;
+      add_digest(digests, role, part.run.digest);
+      route_run(std::move(part), role, input, result);
     }
   });
+  if (transfer.digest_index)
+    add_sums(*result.summary.mutable_loaded_digests(), digests, *transfer.digest_index);
   result.transferred_runs.emplace_back(transfer.tag, std::exchange(result.local_runs, {}));
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -94,10 +95,12 @@ struct SelectionTask {
 // to kNoOwner.
 struct Transfer {
   EntryContent content;
-  std::shared_ptr<const PartitionMap> owners;
+  std::shared_ptr<const PartitionMap> owners = nullptr;
   EntryPointer entry = nullptr;  // To be removed if it is unreadable.
   RoutedRunTag tag = kNextRoundTag;
   std::uint64_t representation_id = 0;
+  // If set, the digests of the owned runs are added to loaded_digests, from this index on.
+  std::optional<int> digest_index = std::nullopt;
 };
 
 // Removes each transfer that it has finished, from the back.
