@@ -18,9 +18,85 @@
  *
  * Property: no replay or trace uses an entry whose content means something else to that state,
  * unless the digest of a completed depth reveals it.
+ *
+ * With BATCHES, three members run the rounds of one replay. All hold sources, and any steps begin a
+ * batch. Each step runs on any of the first members, and the others skip its round. A member ends a
+ * round once all members of that round have begun it.
+ *
+ * Properties: nothing deadlocks, all members collect the same batches, and each step has the sources
+ * of all members.
  */
 
-#ifdef PARTITION
+#ifdef BATCHES
+
+#define OPEN_STEP 3
+#define BATCH_ROUND(step) (2 * (step) + 1)
+#define STEP_ROUND(step) (2 * (step) + 2)
+
+bool begins_batch[OPEN_STEP + 2];
+byte widths[OPEN_STEP + 1];
+byte arrivals[2 * OPEN_STEP + 3]; /* By round: the members that have sent their frames. */
+byte sent_step_counts[3];
+
+inline exchange(round, width) {
+  arrivals[round]++;
+  arrivals[round] == width
+}
+
+proctype Member(byte slot) {
+  byte step, collected_count;
+
+  do
+  :: step > OPEN_STEP -> break
+  :: else ->
+    if
+#ifdef OMIT_BATCHES_OF_SKIPPED_STEPS
+    :: step >= collected_count && slot < widths[step] ->
+#else
+    :: step >= collected_count ->
+#endif
+      d_step {
+        collected_count = step + 1;
+        do
+        :: !begins_batch[collected_count] -> collected_count++
+        :: else -> break
+        od;
+        sent_step_counts[slot] = collected_count;
+        assert(begins_batch[step])
+      }
+      exchange(BATCH_ROUND(step), 3)
+    :: else
+    fi;
+    if
+    :: slot < widths[step] ->
+      assert(sent_step_counts[0] > step && sent_step_counts[1] > step && sent_step_counts[2] > step);
+      exchange(STEP_ROUND(step), widths[step])
+    :: else
+    fi;
+    step++
+  od
+}
+
+init {
+  byte index, width;
+
+  atomic {
+    for (index : 0 .. OPEN_STEP - 1) {
+      select (width : 0 .. 3);
+      widths[index] = width;
+      if
+      :: begins_batch[index + 1] = true
+      :: skip
+      fi
+    }
+    widths[OPEN_STEP] = 3;
+    begins_batch[0] = true;
+    begins_batch[OPEN_STEP + 1] = true;
+    run Member(0); run Member(1); run Member(2)
+  }
+}
+
+#elif defined(PARTITION)
 
 /* Step 0 is the last one before the partition. */
 #define LAST_STEP 7

@@ -79,9 +79,9 @@ void choose_widths(const wire::SearchState& state, bool has_machines, const Node
 void distribute_replay(const wire::SearchState& state, const RecoveryInput& input,
                        const NodeResources& node, PlannedReplay& replay) {
   choose_widths(state, input.has_machines, node, replay);
-  if (input.units.prefixes && input.units.representation_id == state.representation_id()) {
-    record_probe("engine.deal_units");
-    deal_units(*input.units.prefixes, node.tuning, replay.plan);
+  if (input.units.has_units(state.representation_id())) {
+    record_probe("engine.assign_units");
+    input.units.assign_units(node.tuning, replay.plan);
   }
   std::uint64_t capacity_bytes = node.tuning.run_memory_bytes.value_or(node.memory.max_run_bytes);
   for (const wire::MemberId& member : std::span(input.members).first(replay.plan.replay_width()))
@@ -119,7 +119,12 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   if (!plan.is_handover) {
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
-    is_due = replay.checkpoint_step != state.step();
+    // The replay logs its output, so one failure leaves a search as protected as it was. A large
+    // snapshot of the resumed step is no seed, and would double the memory and disk for nothing.
+    constexpr std::uint64_t kMinLargeKeyCount = 1'000'000;
+    const bool can_wait = !is_due && get_sum(plan.counters, kRecoveryCounter) == 1 &&
+                          state.table_load() > 0 && get_frontier_size(state) >= kMinLargeKeyCount;
+    is_due = replay.checkpoint_step != state.step() && !can_wait;
   }
   if (is_due && node.node_count > 1 && is_checkpoint_useful(state, node.tuning))
     request_checkpoint(state);

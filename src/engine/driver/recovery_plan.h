@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/protocol/round_summary.h"
-#include "engine/replay/replay_partition.h"
+#include "engine/replay/unit_history.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
@@ -26,7 +26,7 @@ struct RecoveryInput {
   bool has_machines = false;  // The driver has a share that is not empty.
   // The input of this step and of later ones can be wrong.
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
-  UnitList units = {};  // The driver's.
+  UnitHistory units = {};  // The driver's.
 };
 
 struct RecoveryPlan {

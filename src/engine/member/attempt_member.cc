@@ -334,7 +334,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   counters_.read_errors.record_resumption();
   keep_snapshot();
   if (const auto& prefixes = table_->get_unit_prefixes())
-    job_->units = {state.representation_id(), prefixes};
+    job_->units.add_round(state.representation_id(), prefixes, summary);
   if (std::ranges::count(summary.retired_node_ids(), node_.node_id) > 0) {
     counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;
   }

@@ -13,6 +13,7 @@
 #include "engine/log/copy_receiver.h"
 #include "engine/member/round_log.h"
 #include "engine/replay/replay_table.h"
+#include "engine/replay/unit_history.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
@@ -42,7 +43,7 @@ struct MemberJob {
   std::shared_ptr<CopyReceiver> copy_receiver;
   StepCache step_cache = {};
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
-  UnitList units = {};                                 // Of the last round that had any.
+  UnitHistory units = {};
 };
 
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below

@@ -1,47 +1,13 @@
 #include "engine/replay/replay_partition.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <map>
 
 #include "engine/balance/load_profile.h"
 #include "engine/protocol/routed_run.h"
-#include "engine/replay/replay_plan.h"
 
 namespace neroli {
-namespace {
-
-// Returns the intervals that get a new owner for the rest of the search.
-IntervalSet list_orphaned_intervals(const wire::ReplayPlan& plan) {
-  std::vector<PrefixInterval> held;
-  for (const wire::ReplayStep& step : plan.steps()) {
-    for (const wire::SnapshotSource& source : step.snapshots()) {
-      if (stays_with_holder(plan, step, source))
-        std::ranges::copy(list_source_intervals(source), std::back_inserter(held));
-    }
-  }
-  return subtract_intervals(IntervalSet(1), merge_intervals(std::move(held)));
-}
-
-// Returns the ascending indices of the groups of `group_size` units that overlap `intervals`.
-std::vector<std::size_t> list_overlapping_groups(std::span<const KeyWord> unit_prefixes,
-                                                 std::size_t group_size,
-                                                 const IntervalSet& intervals) {
-  const auto find_group = [&](KeyWord prefix) {
-    return (std::ranges::upper_bound(unit_prefixes, prefix) - unit_prefixes.begin() - 1) /
-           group_size;
-  };
-  std::vector<std::size_t> groups;
-  for (const auto& [first, last] : intervals) {
-    for (std::size_t group = find_group(first); group <= find_group(last); ++group) {
-      if (groups.empty() || groups.back() < group) groups.push_back(group);
-    }
-  }
-  return groups;
-}
-
-}  // namespace
 
 void assign_intervals(const IntervalSet& intervals, Slot owner, OwnedIntervals& assignments) {
   for (const PrefixInterval& interval : intervals) assignments.push_back({interval, owner});
@@ -117,36 +83,6 @@ PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t 
     previous_prefix = prefix;
   }
   return map;
-}
-
-// Units have equal table loads, and neighbors reach their peak together.
-void deal_units(std::span<const KeyWord> unit_prefixes, const SearchTuning& tuning,
-                wire::ReplayPlan& plan) {
-  const IntervalSet orphaned = list_orphaned_intervals(plan);
-  const std::size_t unit_count = list_overlapping_groups(unit_prefixes, 1, orphaned).size();
-  const std::size_t width =
-      std::clamp<std::size_t>(unit_count, plan.replay_width(), plan.resume_width());
-  plan.set_replay_width(width);
-  // Each border between two pieces adds traffic.
-  const std::size_t group_size =
-      std::bit_floor(std::max<std::size_t>(unit_count / width / tuning.segments_per_member, 1));
-  std::map<std::size_t, Slot> owners;
-  const auto deal_groups = [&](const IntervalSet& intervals) {
-    // The driver has the last turn.
-    for (const std::size_t group : list_overlapping_groups(unit_prefixes, group_size, intervals))
-      owners.emplace(group, width - 1 - (owners.size() % width));
-  };
-  deal_groups(orphaned);
-  IntervalDeltaCoder coder;
-  for (const wire::ReplayStep& step : plan.steps()) {
-    const IntervalSet intervals = coder.decode_next(step.intervals());
-    if (&step != &plan.steps(0)) deal_groups(intervals);
-  }
-  owners.emplace(0, 0);
-  for (const auto& [group, owner] : owners) {
-    plan.add_unit_prefixes(unit_prefixes[group * group_size]);
-    plan.add_unit_owners(owner);
-  }
 }
 
 }  // namespace neroli

@@ -2,23 +2,16 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/interval_set.h"
 #include "engine/resources/run_store.h"
 
-// Who owns the prefixes of a replay. One map serves all its steps in one representation, so that
-// nothing migrates. It assigns many small pieces to the members round-robin, which balances each
-// step by itself.
+// Who owns the prefixes of a replay. One map serves all its steps without units, so that nothing
+// migrates. It assigns many small pieces to the members round-robin, which balances each step by
+// itself.
 namespace neroli {
-
-// The result of list_unit_prefixes for one representation.
-struct UnitList {
-  std::uint64_t representation_id = 0;
-  std::shared_ptr<const std::vector<KeyWord>> prefixes = nullptr;
-};
 
 struct OwnedInterval {
   PrefixInterval interval;
@@ -39,10 +32,5 @@ void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report
 // Returns the map that divides the merged samples of all members among `width` slots.
 PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,
                                const SearchTuning& tuning);
-
-// Gives the units that `plan` replays or moves to its members, and widens the replay for them. The
-// units begin at `unit_prefixes`. The UnitBalancer would move the parts of any other pieces again.
-void deal_units(std::span<const KeyWord> unit_prefixes, const SearchTuning& tuning,
-                wire::ReplayPlan& plan);
 
 }  // namespace neroli
