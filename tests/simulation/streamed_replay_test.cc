@@ -1,0 +1,85 @@
+// Replays that read their sources in batches, and recoveries that repeat work instead of a replay.
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kLossDepth = 70;
+
+Scenario create_scenario_without_checkpoints(std::size_t node_count) {
+  Scenario scenario = create_large_job_scenario(node_count, 1);
+  scenario.tuning.min_checkpoint_interval = 100h;
+  return scenario;
+}
+
+// Six of the nine members are workers.
+Scenario add_workers(Scenario scenario) {
+  scenario.options.node_count = 9;
+  scenario.options.worker_count = 6;
+  return scenario;
+}
+
+// The parameter is true if the search converts to matrices.
+class StreamedReplayTest : public ::testing::TestWithParam<bool> {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_scenario_without_checkpoints(5);
+    scenario.tuning.run_memory_bytes = 20'000;
+    scenario.tuning.has_small_bands = true;
+    if (GetParam()) scenario.tuning.conversion_depth = 20;
+    return scenario;
+  }
+
+  void verify_result(std::uint64_t recovery_count) {
+    EXPECT_EQ(job_.verify_result(0).recoveries, recovery_count);
+    EXPECT_EQ(job_.count_probes("engine.digest_mismatch"), 0);
+    EXPECT_EQ(job_.count_probes("engine.restart_at_depth_zero"), 0);
+    EXPECT_EQ(job_.count_probes("engine.assign_units") > 0, GetParam());
+  }
+
+  RunningJob job_{create_scenario(), kLossDepth};
+};
+
+TEST_P(StreamedReplayTest, LongReplayHasSeveralBatches) {
+  job_.simulator.crash_node(3);
+  verify_result(1);
+  EXPECT_GT(job_.count_probes("engine.collect_later_batch"), 8);
+}
+
+TEST_P(StreamedReplayTest, SurvivesALossInALaterBatch) {
+  job_.simulator.crash_node(3);
+  ASSERT_TRUE(job_.simulator.run_until(
+      [&] { return job_.count_probes("engine.collect_later_batch") > 5; }, 60s));
+  job_.simulator.crash_node(1);
+  verify_result(2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Representations, StreamedReplayTest, ::testing::Bool());
+
+TEST(CheapestResumptionTest, SearchWithoutACheckpointStartsAgainIfMostMembersAreLost) {
+  for (const NodeId first_lost_id : {7, 2}) {
+    SCOPED_TRACE(testing::Message() << "first_lost_id=" << first_lost_id);
+    RunningJob job(add_workers(create_scenario_without_checkpoints(9)), kLossDepth);
+    for (NodeId node_id = first_lost_id; node_id < 9; ++node_id) job.simulator.crash_node(node_id);
+    job.verify_result(0);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), first_lost_id == 2 ? 1 : 0);
+  }
+}
+
+TEST(CheapestResumptionTest, SearchReturnsToItsCheckpointIfTheSurvivorsHaveNoLogs) {
+  RunningJob job(create_long_job_scenario(3, 1), kLossDepth);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.checkpoint_confirmed") > 0; }, 10min));
+  for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.get_disk(node_id).set_capacity(0);
+  job.simulator.run_for(10s);
+  job.simulator.crash_node(2);
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.repeat_instead_of_replay"), 0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
