@@ -150,8 +150,10 @@ std::uint64_t estimate_cost(const Resumption& resumption) {
   return resumption.repeated_work + resumption.replayed_work + (resumption.replayed_work / 2);
 }
 
-std::size_t choose_resumption(std::span<const Resumption> resumptions) {
-  return std::ranges::min_element(resumptions, {}, estimate_cost) - resumptions.begin();
+std::size_t choose_resumption(std::span<const Resumption> resumptions, std::uint64_t min_saving) {
+  const auto cheapest = std::ranges::min_element(resumptions, {}, estimate_cost);
+  const std::uint64_t saving = estimate_cost(resumptions.front()) - estimate_cost(*cheapest);
+  return saving > min_saving ? cheapest - resumptions.begin() : 0;
 }
 
 }  // namespace neroli

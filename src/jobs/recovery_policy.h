@@ -75,7 +75,8 @@ struct Resumption {
 // Returns the work of ordinary rounds that takes as long as `resumption`.
 std::uint64_t estimate_cost(const Resumption& resumption);
 
-// Returns the index of the first of the cheapest `resumptions`, which must not be empty.
-std::size_t choose_resumption(std::span<const Resumption> resumptions);
+// Returns the index of the cheapest of `resumptions` if it costs over `min_saving` less than the
+// first, and otherwise 0. Precondition: there is one.
+std::size_t choose_resumption(std::span<const Resumption> resumptions, std::uint64_t min_saving);
 
 }  // namespace neroli

@@ -169,7 +169,7 @@ TEST_F(RecoveryPolicyTest, NoJobReturnsToAnEarlierDriverWhileTheConditionsAreCon
 TEST(ResumptionTest, ReplaysUnlessMostOfTheWorkIsLost) {
   const auto choose_for_loss = [](std::uint64_t lost_percent) {
     return choose_resumption(
-        std::vector<Resumption>{{.replayed_work = lost_percent}, {.repeated_work = 100}});
+        std::vector<Resumption>{{.replayed_work = lost_percent}, {.repeated_work = 100}}, 0);
   };
   EXPECT_EQ(choose_for_loss(12), 0);
   EXPECT_EQ(choose_for_loss(50), 0);
@@ -179,12 +179,14 @@ TEST(ResumptionTest, ReplaysUnlessMostOfTheWorkIsLost) {
 TEST(ResumptionTest, CountsTheReplayOfAnEarlierState) {
   const Resumption newest{.replayed_work = 80};
   const Resumption new_start{.repeated_work = 100};
-  EXPECT_EQ(choose_resumption(std::vector{newest, Resumption{10, 80}, new_start}), 1);
-  EXPECT_EQ(choose_resumption(std::vector{newest, Resumption{20, 80}, new_start}), 2);
+  EXPECT_EQ(choose_resumption(std::vector{newest, Resumption{10, 80}, new_start}, 0), 1);
+  EXPECT_EQ(choose_resumption(std::vector{newest, Resumption{20, 80}, new_start}, 0), 2);
 }
 
-TEST(ResumptionTest, PrefersTheNewestOfEqualCosts) {
-  EXPECT_EQ(choose_resumption(std::vector<Resumption>(2)), 0);
+TEST(ResumptionTest, KeepsTheNewestStateUnlessAnotherSavesEnough) {
+  const std::vector<Resumption> resumptions{{.replayed_work = 100}, {.repeated_work = 100}};
+  EXPECT_EQ(choose_resumption(resumptions, 49), 1);
+  EXPECT_EQ(choose_resumption(resumptions, 50), 0);
 }
 
 }  // namespace

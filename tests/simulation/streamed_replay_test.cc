@@ -12,6 +12,7 @@ constexpr std::size_t kLossDepth = 70;
 Scenario create_scenario_without_checkpoints(std::size_t node_count) {
   Scenario scenario = create_large_job_scenario(node_count, 1);
   scenario.tuning.min_checkpoint_interval = 100h;
+  scenario.tuning.min_repetition_saving = 0;
   return scenario;
 }
 
@@ -70,11 +71,13 @@ TEST(CheapestResumptionTest, SearchWithoutACheckpointStartsAgainIfMostMembersAre
 }
 
 TEST(CheapestResumptionTest, SearchReturnsToItsCheckpointIfTheSurvivorsHaveNoLogs) {
-  RunningJob job(create_long_job_scenario(3, 1), kLossDepth);
-  ASSERT_TRUE(job.simulator.run_until(
-      [&] { return job.count_probes("engine.checkpoint_confirmed") > 0; }, 10min));
-  for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.get_disk(node_id).set_capacity(0);
-  job.simulator.run_for(10s);
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.min_checkpoint_interval = 10ms;
+  scenario.tuning.min_repetition_saving = 0;
+  RunningJob job(scenario, kLossDepth);
+  for (const NodeId node_id : {0, 1})
+    job.simulator.block_executor(node_id, ExecutorKind::kFile, 8s);
+  job.wait_for_depth(0, kLossDepth + 10);
   job.simulator.crash_node(2);
   job.verify_result(0);
   EXPECT_GT(job.count_probes("engine.repeat_instead_of_replay"), 0);

@@ -297,7 +297,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   if (!plan.join) {
     if (plan.is_recovery || !analysis_) {
       record_probe("engine.restart_at_depth_zero");
-      spdlog::info("job {}: no node has a snapshot; starting at depth 0", request_.job_id);
+      spdlog::info("job {}: no snapshot saves any time; starting at depth 0", request_.job_id);
     }
     return start_at_depth_zero(plan.epoch);
   }

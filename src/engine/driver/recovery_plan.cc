@@ -241,13 +241,13 @@ std::vector<RestorableState> list_restorable_states(
 }
 
 // Returns null if a new start is cheapest. Precondition: `states` is not empty.
-RestorableState* choose_state(std::vector<RestorableState>& states) {
+RestorableState* choose_state(std::vector<RestorableState>& states, const SearchTuning& tuning) {
   std::vector<Resumption> resumptions;
   std::ranges::transform(states, std::back_inserter(resumptions), &RestorableState::resumption);
   // The loads before a checkpoint are only guessed, because their output entries can be gone.
   if (const PlannedReplay& replay = states.front().replay; replay.checkpoint_step == 0)
     resumptions.push_back({.repeated_work = replay.total_load});
-  const std::size_t index = choose_resumption(resumptions);
+  const std::size_t index = choose_resumption(resumptions, tuning.min_repetition_saving);
   if (index > 0) record_probe("engine.repeat_instead_of_replay");
   return index < states.size() ? &states[index] : nullptr;
 }
@@ -273,7 +273,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   if (!states.empty()) {
     plan.max_delay = choose_max_delay(*states.front().state, input,
                                       compute_replayed_share(states.front().replay));
-    if (RestorableState* const chosen = choose_state(states)) {
+    if (RestorableState* const chosen = choose_state(states, node.tuning)) {
       distribute_replay(*chosen->state, input, node, chosen->replay);
       complete_plan(*chosen->state, input, std::move(chosen->replay), node, plan);
       return plan;

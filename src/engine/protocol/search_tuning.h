@@ -61,6 +61,9 @@ struct SearchTuning {
   std::uint64_t min_cut_key_count = 250'000;
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
+  // A recovery repeats work instead of a replay only if that saves this much load. The estimates of
+  // smaller searches are mostly error.
+  std::uint64_t min_repetition_saving = 20'000'000;
   // At most this many depths lie between two that are retained for the solution trace, or twice as
   // many if they are large.
   std::uint32_t max_trace_interval = 8;

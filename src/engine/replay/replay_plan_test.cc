@@ -152,7 +152,7 @@ TEST_F(ReplayPlanTest, HasNoPlanIfNothingRemains) {
 TEST_F(ReplayPlanTest, BatchesStayWithinTheirBytesOrHaveOneStep) {
   logs[1].clear();
   PlannedReplay replay = create_plan(logs.size()).value();
-  replay.replayed_loads = {0, 400, 100, 100};
+  replay.replayed_loads = {0, 1200, 300, 300};
   const auto list_first_steps = [&](std::uint64_t max_byte_count) {
     divide_into_batches(max_byte_count, replay);
     std::vector<std::uint64_t> steps;
@@ -161,9 +161,9 @@ TEST_F(ReplayPlanTest, BatchesStayWithinTheirBytesOrHaveOneStep) {
     }
     return steps;
   };
-  EXPECT_EQ(list_first_steps(2000), std::vector<std::uint64_t>());
-  EXPECT_EQ(list_first_steps(1200), (std::vector<std::uint64_t>{3}));
-  EXPECT_EQ(list_first_steps(400), (std::vector<std::uint64_t>{3, 2}));
+  EXPECT_EQ(list_first_steps(16000), std::vector<std::uint64_t>());
+  EXPECT_EQ(list_first_steps(9600), (std::vector<std::uint64_t>{3}));
+  EXPECT_EQ(list_first_steps(3200), (std::vector<std::uint64_t>{3, 2}));
   EXPECT_EQ(list_first_steps(0), (std::vector<std::uint64_t>{3, 2, 1}));
 }
 
