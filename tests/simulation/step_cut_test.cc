@@ -118,18 +118,28 @@ TEST_P(StepCutTest, SecondFailureCutsTheResumedStep) {
 
 INSTANTIATE_TEST_SUITE_P(Depths, StepCutTest, ::testing::Values(30, 41, 52, 79, 90));
 
-// Gives the candidates in `routed_runs`, which is the start of `message`, a role that no step of
-// matrices reads. With `omits_runs`, they go to the receiver's log instead of its input. Returns
-// true if there are any.
-bool hide_candidates(bool omits_runs, const FrameTrailer& frame, std::string_view routed_runs,
-                     std::string& message) {
+enum class Damage : std::uint8_t {
+  kOmission,   // The runs go to the receiver's log instead of its input.
+  kWrongRole,  // They get a role that no step of matrices reads.
+  kBitError,   // The last byte of each run has another position.
+};
+
+// Damages the candidates in `routed_runs`, which is the start of `message`. Returns true if there
+// are any.
+bool damage_candidates(Damage damage, const FrameTrailer& frame, std::string_view routed_runs,
+                       std::string& message) {
   take_suffix(routed_runs, frame.summary_size);
   bool has_candidates = false;
   while (!routed_runs.empty()) {
     auto trailer = take_trailer<RoutedRunTrailer>(routed_runs);
     if (trailer.role == kCandidateRole) {
-      trailer.role = kAcceptedRole;
-      if (omits_runs) trailer.tag = kFirstCopyTag;
+      if (damage == Damage::kBitError) {
+        char& byte = message[routed_runs.size() - 1];
+        byte = byte == 1 ? 2 : 1;
+      } else {
+        trailer.role = kAcceptedRole;
+      }
+      if (damage == Damage::kOmission) trailer.tag = kFirstCopyTag;
       std::memcpy(&message[routed_runs.size()], &trailer, sizeof(trailer));
       has_candidates = true;
     }
@@ -159,7 +169,7 @@ class CutOfWrongInputTest : public ::testing::TestWithParam<std::size_t> {
       if (frame.kind != FrameKind::kRoutedRuns && frame.kind != FrameKind::kEndMarker)
         return MessageAction{};
       if (frame.round == damaged_round_.value_or(frame.round) &&
-          hide_candidates(omits_runs_, frame, payload, message.payload))
+          damage_candidates(damage_, frame, payload, message.payload))
         damaged_round_ = frame.round;
       has_cut_report_ |= frame.kind == FrameKind::kEndMarker && damaged_round_.has_value() &&
                          frame.round > *damaged_round_;
@@ -179,7 +189,7 @@ class CutOfWrongInputTest : public ::testing::TestWithParam<std::size_t> {
 
   RunningJob job_{create_scenario(), GetParam()};
   std::optional<std::uint64_t> damaged_round_;
-  bool omits_runs_ = true;
+  Damage damage_ = Damage::kOmission;
   bool has_cut_report_ = false;  // A member has finished its tasks of the next round.
 };
 
@@ -202,12 +212,20 @@ TEST_P(CutOfWrongInputTest, ResumptionComparesTheReplacedInput) {
   verify_result(0);
 }
 
-// Recomputed candidates have other digests, so only a wrong role shows after a loss.
 TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideAWrongRole) {
-  omits_runs_ = false;
+  damage_ = Damage::kWrongRole;
   ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
   job_.simulator.crash_node(2);
   verify_result(0);
+}
+
+// Recomputed candidates have other digests, so only each member's own digests show this.
+TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideABitError) {
+  damage_ = Damage::kBitError;
+  ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
+  job_.simulator.crash_node(2);
+  verify_result(0);
+  EXPECT_GT(job_.count_probes("engine.rejected_step"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, CutOfWrongInputTest, ::testing::Values(30, 41, 52));

@@ -84,5 +84,34 @@ TEST(CheapestResumptionTest, SearchReturnsToItsCheckpointIfTheSurvivorsHaveNoLog
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
+TEST(LargeStepRecoveryTest, WaitsForTheOutputEntriesBehindASlowSync) {
+  const auto count_expansions = [](std::uint64_t large_step_key_count) {
+    Scenario scenario = create_large_job_scenario(5, 1);
+    scenario.tuning.min_checkpoint_interval = 100h;
+    scenario.tuning.large_step_key_count = large_step_key_count;
+    RunningJob job(scenario, kLossDepth);
+    job.simulator.block_executor(1, ExecutorKind::kFile, 500ms);
+    job.wait_for_depth(0, kLossDepth + 10);
+    job.simulator.crash_node(3);
+    return job.verify_result(0).positions_expanded -
+           get_large_job_puzzle().result.reachable_positions;
+  };
+  EXPECT_LT(3 * count_expansions(0), 2 * count_expansions(UINT64_MAX));
+}
+
+TEST(LargeStepRecoveryTest, CheckpointAfterTheReplayIsASeed) {
+  Scenario scenario = create_scenario_without_checkpoints(5);
+  scenario.tuning.conversion_depth = 3;
+  scenario.tuning.has_small_bands = true;
+  scenario.tuning.min_cut_key_count = 1;
+  scenario.tuning.large_step_key_count = 0;
+  RunningJob job(scenario, kLossDepth);
+  job.simulator.crash_node(3);
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.postpone_checkpoint"), 1);
+  EXPECT_EQ(job.count_probes("engine.seed_snapshot"), 4);
+  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 4);
+}
+
 }  // namespace
 }  // namespace neroli::simulation

@@ -112,7 +112,7 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.clear_pending_checkpoint_step();
   }
   state.set_saves_snapshot(summary.requests_snapshot());
-  if (summary.requests_checkpoint() ||
+  if (summary.requests_checkpoint() || state.step() == state.postponed_checkpoint_step() ||
       (state.step() < state.frequent_checkpoint_end() && state.pending_checkpoint_step() == 0))
     request_checkpoint(state);
 }

@@ -11,7 +11,6 @@
 namespace neroli {
 namespace {
 
-constexpr float kMicrosecondsPerTableLoad = 2;
 // From the depth of a report to the first depth of a new owner that the report has led to.
 constexpr std::uint32_t kMoveLag = 3;
 constexpr std::uint64_t kFrozenReportCount = 5;
@@ -131,7 +130,12 @@ wire::IntervalList UnitBalancer::plan_partition(std::span<const std::uint32_t> t
 
 wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const SearchTuning& tuning) {
   const PartitionMap& map = *plan.output_map;
-  if (owner_count_ == 0) owner_count_ = std::set(map.owners.begin(), map.owners.end()).size();
+  if (owner_count_ == 0) {
+    // A conversion that a recovery has resumed keeps the map of single positions.
+    std::set<Slot> owners;
+    for (const KeyWord prefix : unit_prefixes_) owners.insert(map.find_owner(prefix));
+    owner_count_ = owners.size();
+  }
   const std::size_t old_count = std::exchange(owner_count_, count_owners(plan));
   has_new_report_ = false;
   // Moving most units one at a time would separate them from their neighbors.

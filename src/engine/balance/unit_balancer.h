@@ -14,6 +14,7 @@ namespace neroli {
 
 // The members report the work of each unit at every depth that is a multiple of this.
 inline constexpr std::uint64_t kUnitReportInterval = 2;
+inline constexpr float kMicrosecondsPerTableLoad = 2;
 
 // The result changes only if `member_count` changes by a large factor.
 std::size_t choose_unit_count(std::size_t member_count);

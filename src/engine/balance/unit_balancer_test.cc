@@ -66,5 +66,10 @@ TEST_F(UnitBalancerTest, IdleDriverLosesEvenAPartOfAUnit) {
   EXPECT_THAT(moves.values(), Each(1));
 }
 
+TEST_F(UnitBalancerTest, PartitionsAgainIfTheMapIsOfSinglePositions) {
+  plan.output_map = std::make_shared<PartitionMap>(PartitionMap{{0, kMaxPrefix / 2}, {0, 1}});
+  EXPECT_THAT(balancer.plan_moves(plan, tuning).values(), ElementsAre(0, 1, 0, 1));
+}
+
 }  // namespace
 }  // namespace neroli

@@ -10,6 +10,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
+#include "engine/balance/unit_balancer.h"
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/protocol/search_history.h"
@@ -81,7 +82,15 @@ void distribute_replay(const wire::SearchState& state, const RecoveryInput& inpu
   choose_widths(state, input.has_machines, node, replay);
   if (input.units.has_units(state.representation_id())) {
     record_probe("engine.assign_units");
-    input.units.assign_units(node.tuning, replay.plan);
+    const double lost_share = input.units.assign_units(node.tuning, replay.plan);
+    const double table_microseconds =
+        kMicrosecondsPerTableLoad * lost_share * static_cast<double>(state.table_load());
+    const double step_count = static_cast<double>(replay.replayed_load) /
+                              static_cast<double>(compute_total_load(state.expected_digests()) + 1);
+    const double step_microseconds =
+        step_count * static_cast<double>(state.work_nanoseconds()) / 1000;
+    replay.plan.set_table_percent(static_cast<std::uint32_t>(
+        100 * table_microseconds / (table_microseconds + step_microseconds + 1)));
   }
   std::uint64_t capacity_bytes = node.tuning.run_memory_bytes.value_or(node.memory.max_run_bytes);
   for (const wire::MemberId& member : std::span(input.members).first(replay.plan.replay_width()))
@@ -119,15 +128,17 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   if (!plan.is_handover) {
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
-    // The replay logs its output, so one failure leaves a search as protected as it was. A large
-    // snapshot of the resumed step is no seed, and would double the memory and disk for nothing.
-    constexpr std::uint64_t kMinLargeKeyCount = 1'000'000;
-    const bool can_wait = !is_due && get_sum(plan.counters, kRecoveryCounter) == 1 &&
-                          state.table_load() > 0 && get_frontier_size(state) >= kMinLargeKeyCount;
-    is_due = replay.checkpoint_step != state.step() && !can_wait;
+    is_due = replay.checkpoint_step != state.step();
   }
-  if (is_due && node.node_count > 1 && is_checkpoint_useful(state, node.tuning))
-    request_checkpoint(state);
+  if (!is_due || node.node_count == 1 || !is_checkpoint_useful(state, node.tuning)) return;
+  // The resumed input of matrices can have seeds, so its snapshot would be whole: over twice the
+  // size of the next step's, in memory and on two disks.
+  const bool can_wait = !plan.is_handover && state.table_load() > 0 &&
+                        state.step() >= state.frequent_checkpoint_end() &&
+                        get_frontier_size(state) >= node.tuning.large_step_key_count;
+  if (!can_wait) return request_checkpoint(state);
+  record_probe("engine.postpone_checkpoint");
+  state.set_postponed_checkpoint_step(state.step() + 1);
 }
 
 double compute_replayed_share(const PlannedReplay& replay) {
@@ -135,17 +146,21 @@ double compute_replayed_share(const PlannedReplay& replay) {
 }
 
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
-// Otherwise they may never return.
+// Otherwise they may never return, and workers rarely do.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
-                          double replayed_share) {
+                          const NodeResources& node, double replayed_share) {
   const std::chrono::microseconds search_time(
       get_sum(state.counters(), kElapsedMicrosecondCounter));
   const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
   const std::size_t width = state.width();
   if (have_all_restarted(input.replies) && input.members.size() < width)
     return std::min(replay_time, kMaxPowerLossDelay);
-  return 3 * input.members.size() < 2 * width ? std::min(replay_time / 4, kMaxMassLossDelay)
-                                              : Duration();
+  const bool lacks_node = std::cmp_less(
+      std::distance(input.replies.begin(), input.replies.lower_bound(node.node_count)),
+      node.node_count);
+  return lacks_node && 3 * input.members.size() < 2 * width
+             ? std::min(replay_time / 4, kMaxMassLossDelay)
+             : Duration();
 }
 
 void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
@@ -271,7 +286,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
   if (!states.empty()) {
-    plan.max_delay = choose_max_delay(*states.front().state, input,
+    plan.max_delay = choose_max_delay(*states.front().state, input, node,
                                       compute_replayed_share(states.front().replay));
     if (RestorableState* const chosen = choose_state(states, node.tuning)) {
       distribute_replay(*chosen->state, input, node, chosen->replay);

@@ -113,6 +113,14 @@ EncodedBlocks encode_blocks(const EntryContent& content, bool compresses) {
   return encoded;
 }
 
+SumList sum_run_digests(const RunTable& runs) {
+  SumList digests;
+  for (const RunRole role : kRunRoles) {
+    for (const auto& run : runs[role]) add_digest(digests, role, run->get_digest());
+  }
+  return digests;
+}
+
 std::uint64_t count_content_bytes(const EntryContent& content) {
   std::uint64_t byte_count = 0;
   for (const RunList& runs : content.runs) {

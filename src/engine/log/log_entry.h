@@ -41,6 +41,7 @@ struct LogEntry {
   EntryContent content = {};
   // Of a StepCut in memory, by role: the digests of the step's input, less those of `content`.
   std::optional<SumList> cut_digests = {};
+  SumList input_digests = {};  // With cut_digests: those of the runs of that input.
 };
 
 using EntryPointer = std::shared_ptr<const LogEntry>;
@@ -68,6 +69,9 @@ struct EncodedBlocks {
 
 // The blocks of `content` stay as they are. Blocks and throws like visit_content.
 EncodedBlocks encode_blocks(const EntryContent& content, bool compresses);
+
+// Returns the digests by role.
+SumList sum_run_digests(const RunTable& runs);
 
 std::uint64_t count_content_bytes(const EntryContent& content);
 

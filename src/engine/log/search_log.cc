@@ -220,16 +220,32 @@ std::shared_ptr<EntryWriter> SearchLog::begin_output() {
 }
 
 void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& header) {
+  const bool is_large = header.total_load() >= node_.tuning.large_step_key_count;
+  if (is_large) ++unwritten_output_count_;
   writer.finish_entry(std::make_shared<LogEntry>(LogEntry{header}),
-                      [this, self = shared_from_this()](std::optional<LogEntry> written) {
+                      [this, self = shared_from_this(), is_large](std::optional<LogEntry> written) {
                         if (written && !is_closed_ && !has_released_space_) {
                           output_file_bytes_ += count_content_bytes(written->content);
-                          return add_entry(std::move(*written));
+                          add_entry(std::move(*written));
+                        } else {
+                          output_file_ = nullptr;
+                          remove_unused_files();
                         }
-                        output_file_ = nullptr;
-                        remove_unused_files();
+                        if (is_large && --unwritten_output_count_ == 0) notify_output_waiters();
                       });
   if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
+}
+
+void SearchLog::wait_for_outputs(Duration timeout, std::function<void()> completion) {
+  if (unwritten_output_count_ == 0) return completion();
+  record_probe("engine.wait_for_outputs");
+  if (output_waiters_.empty())
+    output_timer_ = environment_.clock->start_timer(timeout, [this] { notify_output_waiters(); });
+  output_waiters_.push_back(std::move(completion));
+}
+
+void SearchLog::notify_output_waiters() {
+  for (const auto& completion : std::exchange(output_waiters_, {})) completion();
 }
 
 bool SearchLog::needs_copy(const wire::EntryHeader& header) const {
@@ -453,6 +469,7 @@ void SearchLog::remove_all_entries() {
 
 void SearchLog::close_log() {
   is_closed_ = true;
+  output_waiters_.clear();
   remove_all_entries();
 }
 

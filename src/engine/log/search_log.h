@@ -49,6 +49,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // written it. Returns nullptr after release_space_for_spills.
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
+  // Runs `completion` once the finished output entries of large steps exist, or after `timeout`.
+  // Never runs it after close_log.
+  void wait_for_outputs(Duration timeout, std::function<void()> completion);
 
   // Returns false if the log has the entry, if a later checkpoint has replaced it, or if its
   // copies keep being unreadable.
@@ -119,6 +122,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void write_entry(const EntryPointer& entry, const std::function<void()>& completion = [] {});
   void finish_save(const EntryKey& key, std::optional<LogEntry> written);
   void sync_files(std::function<void()> completion);
+  void notify_output_waiters();
   void maintain_files();
   void remove_entries(const std::function<bool(const LogEntry&)>& predicate);
   void remove_unused_files();
@@ -138,6 +142,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<SegmentFile> output_file_;
   std::shared_ptr<SegmentFile> trace_file_;
 
+  std::size_t unwritten_output_count_ = 0;  // Of large steps.
+  std::vector<std::function<void()>> output_waiters_;
+  std::unique_ptr<Timer> output_timer_;
   std::uint64_t output_bytes_ = 0;
   std::uint64_t output_file_bytes_ = 0;  // The part of them in output_file_.
   std::uint64_t free_bytes_ = kMaxFreeBytes;

@@ -438,15 +438,25 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   job.copy_sender->verify_copies();
   *answer->mutable_counters() = job.counters->totals;
   *answer->mutable_unreported_counters() = job.counters->unreported;
-  EntryList entries = job.log->list_entries();
+  const auto send = [=, this, log = job.log.get()] {
+    send_listing(call.invite(), log->list_entries(), answer, reply);
+  };
+  if (call.invite().omits_outputs()) return send();
+  // Without its last output entry, this node would repeat its own work since its last snapshot.
+  job.log->wait_for_outputs(resources_.tuning.gather_timeout / 3, send);
+}
+
+void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
+                              const std::shared_ptr<wire::InviteReply>& answer,
+                              const Reply& reply) {
   std::erase_if(entries, [&](const EntryPointer& entry) {
-    return call.invite().omits_outputs() && entry->header.kind() == wire::ENTRY_KIND_OUTPUT;
+    return invite.omits_outputs() && entry->header.kind() == wire::ENTRY_KIND_OUTPUT;
   });
-  if (const auto member = members_.find(call.invite().attempt_id()); member != members_.end())
+  if (const auto member = members_.find(invite.attempt_id()); member != members_.end())
     member->second->set_listed_entries(entries);
   environment_.compute_executor->submit_short_work(
       [answer, entries = std::move(entries)] { encode_listing(entries, *answer); },
-      [this, answer, reply, invite = call.invite()] { check_links(invite, answer, reply); });
+      [this, answer, reply, invite] { check_links(invite, answer, reply); });
 }
 
 void SearchNode::check_links(const wire::Invite& invite,

@@ -103,6 +103,8 @@ class SearchNode {
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
+  void send_listing(const wire::Invite& invite, EntryList entries,
+                    const std::shared_ptr<wire::InviteReply>& answer, const Reply& reply);
   void check_links(const wire::Invite& invite, const std::shared_ptr<wire::InviteReply>& answer,
                    const Reply& reply);
   void find_keys(const wire::SearchCall& call, const Reply& reply);

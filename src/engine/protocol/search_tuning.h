@@ -61,6 +61,9 @@ struct SearchTuning {
   std::uint64_t min_cut_key_count = 250'000;
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
+  // From this size of a step on, a recovery waits for the output entries that are being written,
+  // and a search of matrices postpones the checkpoint after its replay by one step.
+  std::uint64_t large_step_key_count = 1'000'000;
   // A recovery repeats work instead of a replay only if that saves this much load. The estimates of
   // smaller searches are mostly error.
   std::uint64_t min_repetition_saving = 20'000'000;

@@ -19,14 +19,6 @@ void move_runs(RunTable source, RunTable& destination) {
 
 constexpr int kSumsPerStep = 2 * kRunRoles.size();
 
-SumList sum_run_digests(const RunTable& runs) {
-  SumList digests;
-  for (const RunRole role : kRunRoles) {
-    for (const auto& run : runs[role]) add_digest(digests, role, run->get_digest());
-  }
-  return digests;
-}
-
 }  // namespace
 
 ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot,
@@ -173,10 +165,16 @@ void ReplayTable::read_snapshot(RoundPlan& plan, std::size_t index,
   const bool stays = stays_with_holder(plan_, get_step(index), source);
   if (source.is_seed()) record_probe("engine.replay_seed");
   if (index == get_open_index() && entry->header.has_seeds()) report_seeds(*entry, is_whole);
+  std::vector digest_indices{static_cast<int>(index) * kSumsPerStep};
+  if (entry->cut_digests && is_whole) {
+    report_expected_content(*entry);
+    digest_indices.push_back(get_cut_error_index());
+  }
   EntryContent content = entry->content;
   if (!content.file && is_whole && (stays || phase_ == Phase::kLoad)) {
-    add_sums(*report_.mutable_loaded_digests(), sum_run_digests(content.runs),
-             static_cast<int>(index) * kSumsPerStep);
+    const SumList digests = sum_run_digests(content.runs);
+    for (const int digest_index : digest_indices)
+      add_sums(*report_.mutable_loaded_digests(), digests, digest_index);
     move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
   } else {
     record_probe("engine.read_snapshot");
@@ -184,12 +182,24 @@ void ReplayTable::read_snapshot(RoundPlan& plan, std::size_t index,
   std::erase_if(content.blocks, [&](const LogBlock& block) {
     return !have_overlap({&block.bounds, 1}, intervals);
   });
-  read_content(plan, index, {.content = std::move(content), .entry = entry}, intervals, stays);
+  read_content(plan, index,
+               {.content = std::move(content), .entry = entry, .digest_indices = digest_indices},
+               intervals, stays);
 }
 
-// In loaded_digests, the steps are followed by the sum of LogEntry::cut_digests, and by the count
-// of the snapshots with seeds that it omits.
-int ReplayTable::get_cut_digest_index() const { return plan_.steps_size() * kSumsPerStep; }
+// In loaded_digests, the steps are followed by the content of the cuts less what it should be, by
+// the sum of LogEntry::cut_digests, and by the count of the snapshots with seeds that it omits.
+int ReplayTable::get_cut_error_index() const { return plan_.steps_size() * kSumsPerStep; }
+int ReplayTable::get_cut_digest_index() const { return get_cut_error_index() + kSumsPerStep; }
+
+// The finished tasks must have read exactly the input that the cut lacks. Unlike the digests of the
+// whole step, this holds even if another member is lost.
+void ReplayTable::report_expected_content(const LogEntry& cut) {
+  for (int offset = 0; offset < kSumsPerStep; ++offset) {
+    add_sum(*report_.mutable_loaded_digests(), get_cut_error_index() + offset,
+            get_sum(*cut.cut_digests, offset) - get_sum(cut.input_digests, offset));
+  }
+}
 
 void ReplayTable::report_seeds(const LogEntry& snapshot, bool is_whole) {
   report_.set_has_seeds(true);
@@ -202,6 +212,12 @@ void ReplayTable::report_seeds(const LogEntry& snapshot, bool is_whole) {
 
 // No round has verified the input that a cut has replaced, so its digests count instead.
 void ReplayTable::verify_open_input(wire::RoundSummary summary) const {
+  for (int index = get_cut_error_index(); index < get_cut_digest_index(); ++index) {
+    if (get_sum(input_digests_, index) == 0) continue;
+    record_probe("engine.digest_mismatch");
+    throw CorruptDataError(fmt::format(
+        "depth={}: the finished tasks of a member have not read its input", state_.depth()));
+  }
   const bool has_cut_digests =
       !state_.has_seeds() && get_sum(input_digests_, get_cut_digest_index() + kSumsPerStep) == 0;
   for (int offset = 0; has_cut_digests && offset < kSumsPerStep; ++offset) {
@@ -218,7 +234,10 @@ void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
   std::erase_if(content.blocks,
                 [&](const LogBlock& block) { return contains_slot(sources, block.destination); });
   if (content.blocks.empty()) return;
-  read_content(plan, index, {.content = std::move(content), .entry = entry},
+  read_content(plan, index,
+               {.content = std::move(content),
+                .entry = entry,
+                .digest_indices = {static_cast<int>(index) * kSumsPerStep}},
                list_missing_input(index), /*stays=*/false);
 }
 
@@ -226,7 +245,6 @@ void ReplayTable::read_content(RoundPlan& plan, std::size_t index, Transfer tran
                                const IntervalSet& intervals, bool stays) const {
   const bool knows_owners = phase_ == Phase::kCollect;
   transfer.owners = knows_owners ? build_map(index, intervals) : build_own_map(intervals);
-  transfer.digest_index = static_cast<int>(index) * kSumsPerStep;
   add_transfers(plan, index, std::move(transfer), /*is_routed_later=*/!knows_owners && !stays);
 }
 
@@ -287,10 +305,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   has_seeds_ |= summary.has_seeds();
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
-    sampled_pieces_.replayed =
-        distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
-    for (Pieces* pieces : {&sampled_pieces_, &unit_pieces_})
-      pieces->open = choose_open_pieces(pieces->replayed);
+    choose_pieces(summary);
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
@@ -319,8 +334,26 @@ void ReplayTable::end_replayed_step(const wire::RoundSummary& summary) {
   }
 }
 
+void ReplayTable::choose_pieces(const wire::RoundSummary& summary) {
+  sampled_pieces_.replayed =
+      distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
+  const std::vector<Slot> empty_slots = list_replacing_slots();
+  for (Pieces* pieces : {&sampled_pieces_, &unit_pieces_})
+    pieces->open = choose_open_pieces(pieces->replayed, empty_slots);
+  // The final owners build the tables in any case. They also run the steps, unless all members
+  // together would be faster with both.
+  if ((100 - plan_.table_percent()) * std::uint64_t{plan_.replay_width()} >=
+          100 * empty_slots.size() ||
+      plan_.unit_owners().empty())
+    return;
+  record_probe("engine.replay_on_final_owners");
+  unit_pieces_.replayed = unit_pieces_.open;
+  plan_.set_replay_width(plan_.resume_width());
+}
+
 // Members without ranges replace the lost ones, if there are enough of them.
-PartitionMap ReplayTable::choose_open_pieces(PartitionMap pieces) const {
+std::vector<Slot> ReplayTable::list_replacing_slots() const {
+  if (plan_.resume_width() < plan_.previous_width()) return {};
   std::vector<Slot> empty_slots(plan_.resume_width());
   std::iota(empty_slots.begin(), empty_slots.end(), 0);
   for (std::size_t index = std::max<std::size_t>(get_open_index(), 1) - 1;
@@ -330,7 +363,12 @@ PartitionMap ReplayTable::choose_open_pieces(PartitionMap pieces) const {
         std::erase(empty_slots, source.holder());
     }
   }
-  if (empty_slots.empty() || plan_.resume_width() < plan_.previous_width()) return pieces;
+  return empty_slots;
+}
+
+PartitionMap ReplayTable::choose_open_pieces(PartitionMap pieces,
+                                             const std::vector<Slot>& empty_slots) const {
+  if (empty_slots.empty()) return pieces;
   record_probe("engine.replace_lost_members");
   for (std::size_t index = 0; index < pieces.owners.size(); ++index) {
     const bool is_spread = plan_.spreads_lost_ranges() && index % 2 == 1;

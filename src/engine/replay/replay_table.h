@@ -74,7 +74,9 @@ class ReplayTable final : public RoundTable {
   void read_sources(RoundPlan& plan, std::size_t index);
   void read_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
                      const EntryPointer& entry);
+  [[nodiscard]] int get_cut_error_index() const;
   [[nodiscard]] int get_cut_digest_index() const;
+  void report_expected_content(const LogEntry& cut);
   void report_seeds(const LogEntry& snapshot, bool is_whole);
   void verify_open_input(wire::RoundSummary summary) const;
   void read_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
@@ -87,7 +89,10 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_own_map(
       const IntervalSet& intervals) const;
   [[nodiscard]] IntervalSet list_missing_input(std::size_t index) const;
-  [[nodiscard]] PartitionMap choose_open_pieces(PartitionMap pieces) const;
+  void choose_pieces(const wire::RoundSummary& summary);
+  [[nodiscard]] std::vector<Slot> list_replacing_slots() const;
+  [[nodiscard]] PartitionMap choose_open_pieces(PartitionMap pieces,
+                                                const std::vector<Slot>& empty_slots) const;
   void begin_next_step();
   void end_replayed_step(const wire::RoundSummary& summary);
   // Returns true if the open step's input is the runs that state_.expected_digests describe.

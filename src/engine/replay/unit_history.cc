@@ -67,7 +67,7 @@ std::vector<std::size_t> UnitHistory::list_groups(const IntervalSet& intervals,
   return groups;
 }
 
-void UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& plan) const {
+double UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& plan) const {
   const IntervalSet orphaned = list_orphaned_intervals(plan);
   const std::size_t unit_count = list_groups(orphaned, 1).size();
   const std::size_t width =
@@ -100,6 +100,7 @@ void UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& pla
     plan.add_unit_prefixes((*prefixes_)[group * group_size]);
     plan.add_unit_owners(owner);
   }
+  return static_cast<double>(unit_count) / static_cast<double>(work_.size());
 }
 
 }  // namespace neroli

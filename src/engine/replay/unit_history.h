@@ -24,8 +24,9 @@ class UnitHistory {
   }
 
   // Gives owners to the units that `plan` replays or moves, and widens the replay for them. The
-  // UnitBalancer would move the parts of any other pieces again. Precondition: has_units.
-  void assign_units(const SearchTuning& tuning, wire::ReplayPlan& plan) const;
+  // UnitBalancer would move the parts of any other pieces again. Returns the share of the units
+  // that it moves. Precondition: has_units.
+  double assign_units(const SearchTuning& tuning, wire::ReplayPlan& plan) const;
 
  private:
   [[nodiscard]] std::size_t find_unit(KeyWord prefix) const;

@@ -344,8 +344,8 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
       route_run(std::move(part), role, input, result);
     }
   });
-  if (transfer.digest_index)
-    add_sums(*result.summary.mutable_loaded_digests(), digests, *transfer.digest_index);
+  for (const int index : transfer.digest_indices)
+    add_sums(*result.summary.mutable_loaded_digests(), digests, index);
   result.transferred_runs.emplace_back(transfer.tag, std::exchange(result.local_runs, {}));
 }
 

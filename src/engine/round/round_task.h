@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -99,8 +98,8 @@ struct Transfer {
   EntryPointer entry = nullptr;  // To be removed if it is unreadable.
   RoutedRunTag tag = kNextRoundTag;
   std::uint64_t representation_id = 0;
-  // If set, the digests of the owned runs are added to loaded_digests, from this index on.
-  std::optional<int> digest_index = std::nullopt;
+  // The digests of the owned runs are added to loaded_digests, from each of these indices on.
+  std::vector<int> digest_indices = {};
 };
 
 // Removes each transfer that it has finished, from the back.

@@ -51,7 +51,8 @@ std::optional<LogEntry> StepCut::take_snapshot() {
   const auto unfinished = std::make_shared<const IntervalSet>(unfinished_intervals_);
   const auto finished = std::make_shared<const IntervalSet>(
       subtract_intervals(decode_intervals(header_.covered()), unfinished_intervals_));
-  LogEntry snapshot{.header = header_, .cut_digests = cut_digests_};
+  LogEntry snapshot{
+      .header = header_, .cut_digests = cut_digests_, .input_digests = input_digests_};
   EntryContent& content = snapshot.content;
   const auto add_part = [&](RunRole role, const std::shared_ptr<StoredRun>& run,
                             const std::shared_ptr<const IntervalSet>& intervals,

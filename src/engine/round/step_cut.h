@@ -28,6 +28,7 @@ class StepCut {
   IntervalSet unfinished_intervals_;
   RunList completed_runs_;
   SumList cut_digests_;  // See LogEntry.
+  SumList input_digests_ = sum_run_digests(input_);
   std::uint64_t key_interval_;
   std::uint64_t read_key_count_ = 0;  // Since the last snapshot.
 };
