@@ -256,7 +256,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - name: estimate
           in: query
-          description: Add `estimated_positions` to the first 10 puzzles. Each takes about 0.2 s.
+          description: Add the fields `estimated_*` to the first 10 puzzles. Each takes about 0.2 s.
           schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Puzzle"}
       responses:
@@ -764,6 +764,9 @@ components:
           type: number
           nullable: true
           description: Only with `estimate`. An upper bound of the reachable positions, sampled for a large design.
+        estimated_memory_bytes: {type: number, nullable: true, description: Typical of that many positions.}
+        estimated_disk_bytes: {type: number, nullable: true, description: Likewise for checkpoints.}
+        estimated_cpu_seconds: {type: number, nullable: true, description: Likewise.}
     Job:
       type: object
       additionalProperties: false
@@ -806,6 +809,13 @@ components:
               type: number
               nullable: true
               description: A rough extrapolation of the reachable positions. Null until it is known.
+            estimated_memory_bytes:
+              type: number
+              description: The peak of all machines together that avoids a spill. Absent until it is known.
+            estimated_disk_bytes: {type: number, description: The same for spills and checkpoints.}
+            capacity_warning:
+              type: string
+              description: Only if the forecast exceeds the machines' memory and disks. The job continues.
             estimated_remaining_seconds:
               type: number
               nullable: true

@@ -44,3 +44,46 @@ million positions), on one thread of a busy machine, with single positions as re
 
 These designs are easier than the workloads. They were selected by a placement count of 80 to 500 million and a
 search of over 2 s, and each count was within 11% of the truth. Clusters and the other representations were not measured.
+
+## Memory and disk
+
+**Problem.** A search of hours could fill every disk before anything said that it would not fit.
+
+**The widest depth.** It holds 0.1 to 17% of the positions in 36 histograms of over 100 million. With the true total, this many were estimated within a factor of 2:
+
+| model | 0.1% found | 1% | 10% | 25% |
+| --- | ---: | ---: | ---: | ---: |
+| 4% of the total | 26 | 26 | 26 | 28 |
+| The peak of the logistic curve: the growth rate times the total, over 4 | 21 | 34 | 36 | 36 |
+| Over 5 | 27 | 35 | 33 | 36 |
+| Over 6 | 33 | 35 | 31 | 36 |
+
+The divisor therefore falls from 6 to 4 as the first tenth is found. It was chosen on the same histograms.
+
+**The bytes.** Peak memory per position of the widest depth is 0.3 bytes for `parking-slide-140g` and 9 for `tray-2-2-piece`, so a running job measures what its steps write.
+With twice that as the peak, the forecast over the true peak was, on two threads:
+
+| design | 1% found | 10% | 25% | 50% | 80% |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `parking-slide-30g` | 51 | 0.85 | 1.24 | 1.10 | 0.67 |
+| `parking-slide-140g` | 0.32 | 2.18 | 0.73 | 0.70 | 0.42 |
+| `greyhound-bus` | 0.48 | 0.67 | 0.84 | 0.93 | 0.92 |
+| `sliding-step-2g` | 1.01 | 0.55 | 0.69 | 0.66 | 0.63 |
+| `distinct-mixed` | 0.07 | 0.77 | 0.67 | 0.56 | 0.53 |
+| `tray-3-1-step` | 0.15 | 0.33 | 0.62 | 0.58 | 0.59 |
+
+The factor is now 2.5. For `gatehouse-slide`, twice the bytes gave 147 GiB within 30 s, at 0.03% of its positions; it takes 75. The disk forecast assumes checkpoints as large as the
+memory, as measured for `sliding-step-40g` on four nodes, and was not checked further.
+
+**A warning, not a failure.** Errors of 50 times occur early, and the placement count can be a million times too high. A failure would also cost a design that is too
+large to count its proven solution.
+
+**`check`** has no search to measure, so it has three pairs of constants. On one thread:
+
+| designs | bytes per position | ns per position | constants |
+| --- | --- | --- | --- |
+| Three lots of over a billion | 0.016 to 0.18 | 0.3 to 2.4 | 0.03 and 1 |
+| Six sliding designs of over a billion; `gatehouse-slide` on 32 threads | 0.10 to 0.26; 0.2 | 2.7 to 15; 28 | 0.2 and 15 |
+| Carried or pushed pieces, from [their speeds](rule-speed.md) | Not measured | 70 to 770 | 0.5 and 300 |
+
+Three smaller sliding designs that stay with single positions took 37 to 128 ns, which `check` does not foresee.

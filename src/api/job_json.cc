@@ -41,6 +41,11 @@ Json encode_progress(const SearchProgress& progress) {
   if (progress.estimated_remaining_seconds) {
     object["estimated_remaining_seconds"] = *progress.estimated_remaining_seconds;
   }
+  if (const std::optional<StorageSize>& peak = progress.estimated_peak) {
+    object["estimated_memory_bytes"] = encode_estimated_count(peak->memory_bytes);
+    object["estimated_disk_bytes"] = encode_estimated_count(peak->disk_bytes);
+  }
+  if (!progress.capacity_warning.empty()) object["capacity_warning"] = progress.capacity_warning;
   if (!progress.distance_histogram.empty()) {
     object["unfinished_distance_histogram"] = progress.distance_histogram;
   }

@@ -11,6 +11,7 @@
 #include "api/job_json.h"
 #include "api/request_parser.h"
 #include "design/forecast/placement_count.h"
+#include "design/forecast/resource_forecast.h"
 #include "jobs/job_record.h"
 #include "jobs/record_validation.h"
 #include "puzzle/formats/native_location.h"
@@ -233,8 +234,7 @@ std::variant<HttpResponse, std::size_t> create_check_response(const HttpRequest&
   parse_puzzle_request(request, [&](const PuzzleEntry& entry) {
     auto object = encode_puzzle_entry(entry);
     if (has_estimate && entry.parsed && estimate_count++ < kMaxEstimateCount) {
-      object["puzzle"]["estimated_positions"] =
-          encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
+      object["puzzle"].update(forecast_search(entry.parsed->puzzle));
     }
     append_text(std::exchange(separator, ","));
     append_text(format_json(object));

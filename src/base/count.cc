@@ -1,6 +1,9 @@
 #include "base/count.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <string>
 
@@ -30,6 +33,14 @@ std::optional<std::uint64_t> parse_exact_count(std::string_view text) {
   fraction.resize(*exponent, '0');
   const std::optional<std::uint64_t> count = parse_digits<std::uint64_t>(integer_part + fraction);
   return count <= kMaxCount ? count : std::nullopt;
+}
+
+std::string format_byte_count(double byte_count) {
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  std::size_t unit_index = 0;
+  for (; byte_count >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) byte_count /= 1024;
+  if (byte_count >= 1024) return fmt::format("{:.1e} {}", byte_count, kUnits.back());
+  return fmt::format("{:.{}f} {}", byte_count, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
 }
 
 }  // namespace neroli

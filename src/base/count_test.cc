@@ -19,5 +19,11 @@ TEST(CountTest, RefusesFractionsAndValuesOutOfRange) {
   }
 }
 
+TEST(CountTest, FormatsByteCounts) {
+  EXPECT_EQ(format_byte_count(1023), "1023 B");
+  EXPECT_EQ(format_byte_count(1536U << 20U), "1.5 GiB");
+  EXPECT_EQ(format_byte_count(1e30), "8.7e+11 EiB");
+}
+
 }  // namespace
 }  // namespace neroli

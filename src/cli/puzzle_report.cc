@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/count.h"
 #include "cli/terminal.h"
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
@@ -245,10 +246,15 @@ std::string format_puzzle(const Puzzle& puzzle) {
   return text + format_rule_keys(puzzle);
 }
 
-std::string format_size_estimate(std::optional<double> position_count) {
-  return format_field("Positions", position_count
-                                       ? "at most about " + format_rounded_count(*position_count)
-                                       : "unknown");
+std::string format_forecast(const Json& forecast) {
+  const Json& position_count = forecast.at("estimated_positions");
+  if (position_count.is_null()) return format_field("Positions", "unknown");
+  return format_field("Positions", "at most about " + format_rounded_count(position_count)) +
+         format_field("That many take",
+                      fmt::format("roughly {} of memory, {} of disk and {} of one core",
+                                  format_byte_count(forecast.at("estimated_memory_bytes")),
+                                  format_byte_count(forecast.at("estimated_disk_bytes")),
+                                  format_duration(forecast.at("estimated_cpu_seconds"))));
 }
 
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
@@ -297,6 +303,8 @@ std::string describe_job_state(const Json& job) {
     if (job.contains(key)) details.push_back(job.at(key));
   }
   if (job.contains("progress")) details.push_back(format_progress(job.at("progress")));
+  if (const auto pointer = "/progress/capacity_warning"_json_pointer; job.contains(pointer))
+    details.push_back(job.at(pointer));
   if (job.contains("best_known_solution")) {
     details.push_back(fmt::format("the optimum is {} to {} moves", job.value("lower_bound", 0),
                                   job.at("best_known_solution").at("move_count").get<int>()));

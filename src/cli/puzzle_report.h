@@ -12,8 +12,8 @@ namespace neroli::cli {
 // How the puzzle was read: its rules, start, goals and identical pieces.
 std::string format_puzzle(const Puzzle& puzzle);
 
-// An upper estimate of the reachable positions.
-std::string format_size_estimate(std::optional<double> position_count);
+// `forecast` is a result of forecast_search.
+std::string format_forecast(const client::Json& forecast);
 
 // The figures, the histogram and the moves.
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result);

@@ -88,14 +88,6 @@ std::string format_progress_bar(double fraction) {
   return fmt::format("[{:-<{}}]", filled, kBarWidth);
 }
 
-std::string format_byte_count(std::uint64_t byte_count) {
-  constexpr std::array<std::string_view, 5> kUnits = {"B", "KiB", "MiB", "GiB", "TiB"};
-  auto value = static_cast<double>(byte_count);
-  std::size_t unit_index = 0;
-  for (; value >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) value /= 1024;
-  return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
-}
-
 void print_notice(std::string_view text) { (void)std::fwrite(text.data(), 1, text.size(), stderr); }
 
 void print_error(std::string_view message) { print_diagnostic("error", message); }

@@ -25,9 +25,6 @@ std::string format_duration(double seconds);
 // Returns "[####------]" for a `fraction` of 0.4.
 std::string format_progress_bar(double fraction);
 
-// Returns "1.5 GiB".
-std::string format_byte_count(std::uint64_t byte_count);
-
 // These write one escaped line to standard error.
 void print_error(std::string_view message);
 void print_warning(std::string_view message);

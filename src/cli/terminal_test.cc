@@ -20,11 +20,7 @@ TEST(TerminalTest, QuotesCsvFieldsAndDisablesFormulas) {
   EXPECT_EQ(escape_for_csv(" @A1"), "' @A1");
 }
 
-TEST(TerminalTest, FormatsCountsAndSizes) {
-  EXPECT_EQ(format_count(38'762'477'044), "38,762,477,044");
-  EXPECT_EQ(format_byte_count(1023), "1023 B");
-  EXPECT_EQ(format_byte_count(1536U << 20U), "1.5 GiB");
-}
+TEST(TerminalTest, FormatsCounts) { EXPECT_EQ(format_count(38'762'477'044), "38,762,477,044"); }
 
 TEST(TerminalTest, RoundsCountsToTwoDigits) {
   EXPECT_EQ(format_rounded_count(7), "7");

@@ -69,6 +69,8 @@ SearchProgress RunningJob::get_progress() const {
   if (earlier_progress_) {
     progress.estimated_positions = static_cast<double>(progress.positions_so_far);
     progress.estimated_remaining_seconds.reset();
+    progress.estimated_peak.reset();
+    progress.capacity_warning.clear();
   }
   return progress;
 }

@@ -207,6 +207,11 @@ void encode_progress(const SearchProgress& progress, stored::Progress& encoded) 
   if (progress.estimated_remaining_seconds) {
     encoded.set_estimated_remaining_seconds(*progress.estimated_remaining_seconds);
   }
+  if (progress.estimated_peak) {
+    encoded.set_estimated_memory_bytes(progress.estimated_peak->memory_bytes);
+    encoded.set_estimated_disk_bytes(progress.estimated_peak->disk_bytes);
+  }
+  encoded.set_capacity_warning(progress.capacity_warning);
 }
 
 SearchProgress decode_progress(const stored::Progress& encoded) {
@@ -226,6 +231,9 @@ SearchProgress decode_progress(const stored::Progress& encoded) {
   if (encoded.has_estimated_remaining_seconds()) {
     progress.estimated_remaining_seconds = encoded.estimated_remaining_seconds();
   }
+  if (encoded.has_estimated_memory_bytes())
+    progress.estimated_peak = {encoded.estimated_memory_bytes(), encoded.estimated_disk_bytes()};
+  progress.capacity_warning = encoded.capacity_warning();
   return progress;
 }
 

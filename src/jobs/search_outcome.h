@@ -52,6 +52,12 @@ struct SearchOutcome {
   std::optional<PuzzleAnalysis> analysis = std::nullopt;  // If requested.
 };
 
+// Of all machines of a search together.
+struct StorageSize {
+  double memory_bytes = 0;
+  double disk_bytes = 0;
+};
+
 struct SearchProgress {
   std::vector<std::uint64_t> depth_histogram;  // Unfinished.
   std::uint64_t positions_so_far = 0;
@@ -65,7 +71,11 @@ struct SearchProgress {
   double idle_seconds = 0;  // For which none of its tasks has run on this node.
   std::optional<std::uint64_t> lower_bound = std::nullopt;  // No solution has fewer moves.
   std::optional<std::vector<Move>> best_known_solution = std::nullopt;  // It need not be optimal.
-  bool is_bounded = false;  // The histogram does not grow now. Only the driver knows this.
+  bool is_bounded = false;         // The histogram does not grow now. Only the driver knows this.
+  std::uint64_t output_bytes = 0;  // That all steps have written. Likewise.
+  StorageSize capacity = {};       // Likewise.
+  std::optional<StorageSize> estimated_peak = std::nullopt;
+  std::string capacity_warning = {};
 
   // Keeps what a search that has started again knew before. Its own counts win once it has any.
   void add_earlier_progress(const SearchProgress& earlier) {

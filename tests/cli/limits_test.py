@@ -8,6 +8,7 @@ import tempfile
 from support import (
     BINARY,
     HUARONG_DAO,
+    LARGE_PUZZLE,
     CommandTest,
     find_processes,
     read_peak_mebibytes,
@@ -106,6 +107,23 @@ class LimitsTest(CommandTest):
             expected_status=1,
         )
         self.assertIn("max_positions", job["error"])
+
+    def test_job_that_cannot_fit_warns_with_the_capacity_that_it_needs(self):
+        resources = ("--threads", 1, "--memory", "256MiB", "--disk", "256MiB")
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("cluster", 1, resources))
+        [job] = self.run_json("submit", LARGE_PUZZLE)
+
+        def has_warning():
+            job.update(self.get_job(job["id"]))
+            return "capacity_warning" in job.get("progress", {})
+
+        wait_until(has_warning, "the job warns")
+        self.assertEqual(job["state"], "running")
+        self.assertRegex(job["progress"]["capacity_warning"], r"about [\d.]+ [GM]iB .* 256.0 MiB;")
+        [forecast] = self.run_json("check", LARGE_PUZZLE)
+        for estimates in (job["progress"], forecast):
+            self.assertGreater(estimates["estimated_memory_bytes"], 256 << 20)
+            self.assertGreater(estimates["estimated_disk_bytes"], 256 << 20)
 
     def test_fits_the_address_space_limit(self):
         process = self.run_program(

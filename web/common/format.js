@@ -11,7 +11,14 @@ export const formatEstimate = new Intl.NumberFormat("en-US", {
 export const formatQuantity = (count, noun) =>
   `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-export const formatMebibytes = (byteCount) => `${(Number(byteCount) / 2 ** 20).toFixed(1)} MiB`;
+export function formatByteCount(byteCount) {
+  const units = ["MiB", "GiB", "TiB", "PiB", "EiB"];
+  const index = Math.max(
+    0,
+    units.findLastIndex((_, power) => byteCount >= 1024 ** (power + 2)),
+  );
+  return `${(Number(byteCount) / 1024 ** (index + 2)).toFixed(1)} ${units[index]}`;
+}
 
 export const formatTime = (timestamp) => new Date(timestamp).toLocaleString();
 

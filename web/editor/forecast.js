@@ -2,7 +2,7 @@
 
 import { requestJson, sleep } from "../common/api.js";
 import { getElement } from "../common/dom.js";
-import { formatEstimate } from "../common/format.js";
+import { formatByteCount, formatDuration, formatEstimate } from "../common/format.js";
 
 // An estimate costs the node far more than a check, so it waits for a longer pause in editing.
 const FORECAST_DELAY_MS = 500;
@@ -19,10 +19,13 @@ async function fetchForecast(puzzle, signal) {
     body: JSON.stringify(puzzle.native),
     signal,
   });
-  const count = entries[0].puzzle.estimated_positions;
-  return count === null
-    ? "No forecast is possible."
-    : `Forecast: at most about ${formatEstimate(count)} positions`;
+  const forecast = entries[0].puzzle;
+  if (forecast.estimated_positions === null) return "No forecast is possible.";
+  return (
+    `Forecast: at most about ${formatEstimate(forecast.estimated_positions)} positions, which ` +
+    `take roughly ${formatByteCount(forecast.estimated_memory_bytes)} of memory and ` +
+    `${formatDuration(Number(forecast.estimated_cpu_seconds))} of one core`
+  );
 }
 
 // `puzzle` is undefined while there is none. The text appears after `waitForPress()` resolves.

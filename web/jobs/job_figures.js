@@ -6,7 +6,7 @@ import {
   formatCount,
   formatDuration,
   formatEstimate,
-  formatMebibytes,
+  formatByteCount,
   formatQuantity,
   formatTime,
 } from "../common/format.js";
@@ -99,6 +99,8 @@ export function listProgressFigures({ state, progress }) {
     ...figures,
     ["Positions, about", formatOptional(progress.estimated_positions, formatEstimate)],
     ["Time left, about", formatTimeLeft(progress.estimated_remaining_seconds)],
+    ["Peak memory, about", formatOptional(progress.estimated_memory_bytes, formatByteCount)],
+    ["Peak disk, about", formatOptional(progress.estimated_disk_bytes, formatByteCount)],
     ["Nodes in use", progress.node_count],
   ];
 }
@@ -129,8 +131,8 @@ export function listJobDetails(job) {
     ["Method", statistics.method],
     ["Representation", statistics.representation],
     ["Search time", `${statistics.elapsed_seconds.toFixed(3)} s`],
-    ["Sent between nodes", formatMebibytes(statistics.bytes_sent)],
-    ["Peak node memory", formatMebibytes(statistics.peak_node_memory_bytes)],
+    ["Sent between nodes", formatByteCount(statistics.bytes_sent)],
+    ["Peak node memory", formatByteCount(statistics.peak_node_memory_bytes)],
     ["Recoveries", statistics.recoveries],
   ];
 }

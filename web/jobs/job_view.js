@@ -45,7 +45,8 @@ function getStateNote(job) {
       : "The job was cancelled and has no result.",
     complete: job.solution_only && "Only the solution was requested.",
   };
-  return notes[job.state];
+  const warning = job.progress?.capacity_warning;
+  return [notes[job.state], warning && `Warning: ${warning}.`].filter(Boolean).join(" ");
 }
 
 // Shows the note with a link for each job ID in it.

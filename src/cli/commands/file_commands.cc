@@ -5,7 +5,7 @@
 #include "cli/puzzle_report.h"
 #include "cli/result_file.h"
 #include "cli/terminal.h"
-#include "design/forecast/placement_count.h"
+#include "design/forecast/resource_forecast.h"
 #include "puzzle/description.h"
 #include "puzzle/result_json.h"
 #include "reference/solver.h"
@@ -54,13 +54,12 @@ ExitStatus run_check(const Options& options) {
       Json description = describe_puzzle(entry.parsed->puzzle, entry.parsed->warnings);
       description["source"] = format_entry_source(entry);
       description["format"] = get_format_name(entry.format);
-      description["estimated_positions"] =
-          encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
+      description.update(forecast_search(entry.parsed->puzzle));
       fmt::print("{}", format_json_line(description));
     } else {
       fmt::print("{}{}{}Read as {} from {}\n", std::exchange(separator, "\n"),
                  format_puzzle(entry.parsed->puzzle),
-                 format_size_estimate(estimate_position_count(entry.parsed->puzzle)),
+                 format_forecast(forecast_search(entry.parsed->puzzle)),
                  get_format_name(entry.format), escape_for_terminal(format_entry_source(entry)));
     }
   }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/count.h"
 #include "base/errors.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"

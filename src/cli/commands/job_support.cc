@@ -9,6 +9,7 @@
 #include <chrono>
 #include <iterator>
 #include <regex>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -227,6 +228,7 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
   const std::size_t job_count = pack.preceding_count + replies.size() + pack.following_count;
   std::size_t ended_count = 0;
   bool has_shown_solution = false;
+  std::set<std::string> warned_ids;
   const auto on_update = [&] {
     for (; ended_count < replies.size() && !replies[ended_count].is_pending(); ++ended_count) {
       clear_progress();
@@ -234,6 +236,13 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
     }
     std::fflush(stdout);
     if (ended_count == replies.size()) return;
+    for (const client::JobReply& reply : replies.subspan(ended_count)) {
+      static const auto kPointer = "/progress/capacity_warning"_json_pointer;
+      if (reply.job.contains(kPointer) && warned_ids.insert(reply.job.at("id")).second) {
+        print_warning(fmt::format("{}: {}", reply.job.at("name").get<std::string>(),
+                                  reply.job.at(kPointer).get<std::string>()));
+      }
+    }
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - pack.start_time;
     const client::Json& job = replies[ended_count].job;

@@ -22,6 +22,10 @@ double sum_counts(std::span<const std::uint64_t> counts) {
   return std::accumulate(counts.begin(), counts.end(), 0.0);
 }
 
+std::size_t choose_window_size(std::span<const std::uint64_t> histogram) {
+  return std::max<std::size_t>(1, histogram.size() / kWindowsPerHistogram);
+}
+
 double compute_growth_ratio(std::span<const std::uint64_t> histogram, std::size_t window_size) {
   if (histogram.size() <= 2 * window_size) return 1;
   const double last_sum = sum_counts(histogram.last(window_size));
@@ -37,7 +41,7 @@ double compute_growth_ratio(std::span<const std::uint64_t> histogram, std::size_
 std::optional<double> extrapolate_position_count(std::span<const std::uint64_t> histogram,
                                                  std::optional<double> placement_count) {
   const double found_count = sum_counts(histogram);
-  const std::size_t window_size = std::max<std::size_t>(1, histogram.size() / kWindowsPerHistogram);
+  const std::size_t window_size = choose_window_size(histogram);
   const double ratio = compute_growth_ratio(histogram, window_size);
   // The ratio describes the start of the last window. Ignoring that lag before the widest depth
   // compensates for real histograms, which fall more slowly than they rise.
@@ -51,6 +55,18 @@ std::optional<double> extrapolate_position_count(std::span<const std::uint64_t> 
   if (*placement_count < found_count) return logistic_count;
   return std::min(*placement_count, std::pow(logistic_count, 1 - placement_weight) *
                                         std::pow(*placement_count, placement_weight));
+}
+
+double extrapolate_widest_depth(std::span<const std::uint64_t> histogram, double position_count) {
+  const auto widest_count = static_cast<double>(std::ranges::max(histogram));
+  const double found_share = sum_counts(histogram) / position_count;
+  if (found_share >= 0.5) return widest_count;
+  const std::size_t window_size = choose_window_size(histogram);
+  const double depth_count =
+      sum_counts(histogram.last(window_size)) / static_cast<double>(window_size);
+  // A logistic curve has the divisor 4. Real growth rates also fall before a tenth is found.
+  const double divisor = std::max(4.0, 3 - std::log10(found_share));
+  return std::max(widest_count, depth_count / (found_share * (1 - found_share) * divisor));
 }
 
 }  // namespace neroli

@@ -7,6 +7,7 @@
 
 #include "design/forecast/growth_model.h"
 #include "design/forecast/placement_count.h"
+#include "design/forecast/resource_forecast.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli {
@@ -19,6 +20,8 @@ constexpr std::size_t kJobStateBudget = 100'000;
 // A search has stalled if its count is unchanged for both this time and this many steps.
 constexpr double kMinStallSeconds = 5;
 constexpr double kStallStepCount = 4;
+// By this time, a large search has its representation and its machines.
+constexpr double kMinWarningSeconds = 5;
 
 }  // namespace
 
@@ -43,7 +46,27 @@ SearchProgress JobForecaster::get_progress() const {
   const int search_count = request_.options.find_hardest_start ? 2 : 1;
   progress.estimated_remaining_seconds = estimate_remaining_seconds(
       search_count * *progress.estimated_positions, progress.elapsed_seconds);
+  add_storage_forecast(progress);
   return progress;
+}
+
+// The bytes per position are measured, because they differ a hundredfold between designs.
+void JobForecaster::add_storage_forecast(SearchProgress& progress) const {
+  if (samples_.size() < 2 || progress.positions_so_far == 0 || request_.options.solution_only ||
+      progress.capacity.memory_bytes == 0)
+    return;
+  const Sample& first = samples_.front();
+  const Sample& last = samples_.back();
+  const double bytes_per_position =
+      (last.output_bytes - first.output_bytes) / (last.position_count - first.position_count);
+  if (bytes_per_position <= 0) return;
+  const double widest_count =
+      extrapolate_widest_depth(progress.depth_histogram, progress.estimated_positions.value());
+  progress.estimated_peak =
+      estimate_peak_storage(bytes_per_position * widest_count, progress.capacity);
+  if (progress.elapsed_seconds >= kMinWarningSeconds)
+    progress.capacity_warning =
+        format_capacity_warning(*progress.estimated_peak, progress.capacity);
 }
 
 void JobForecaster::schedule_sample() {
@@ -63,9 +86,12 @@ void JobForecaster::record_sample() {
       std::accumulate(progress.distance_histogram.begin(), progress.distance_histogram.end(),
                       static_cast<double>(progress.positions_so_far));
   // A recovery can lower the count, and a new driver starts at 0 until it has found a checkpoint.
-  if (!samples_.empty() && position_count < samples_.back().position_count) samples_.clear();
+  // A bounded search takes time and bytes without raising it.
+  if (progress.is_bounded || (!samples_.empty() && position_count < samples_.back().position_count))
+    samples_.clear();
   if (position_count > (samples_.empty() ? 0 : samples_.back().position_count)) {
-    samples_.push_back({elapsed_seconds_, position_count});
+    samples_.push_back(
+        {elapsed_seconds_, position_count, static_cast<double>(progress.output_bytes)});
   }
   while (samples_.size() > 2 && 2 * samples_[1].position_count <= position_count) {
     samples_.pop_front();

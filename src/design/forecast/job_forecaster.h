@@ -26,11 +26,13 @@ class JobForecaster {
   struct Sample {
     double elapsed_seconds = 0;
     double position_count = 0;  // Of both searches.
+    double output_bytes = 0;
   };
 
   void schedule_sample();
   void record_sample();
   void request_placement_count();
+  void add_storage_forecast(SearchProgress& progress) const;
   [[nodiscard]] double get_elapsed_seconds(const SearchProgress& progress) const;
   [[nodiscard]] std::optional<double> estimate_remaining_seconds(double position_count,
                                                                  double elapsed_seconds) const;

@@ -1,5 +1,6 @@
 #include "design/forecast/job_forecaster.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "design/test_helpers.h"
@@ -45,6 +46,34 @@ TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaitingOrStalled)
   EXPECT_EQ(forecaster.get_progress().estimated_remaining_seconds, overdue_seconds);
   simulator.run_for(std::chrono::seconds(40));
   EXPECT_EQ(forecaster.get_progress().estimated_remaining_seconds, std::nullopt) << "a stall";
+}
+
+TEST(JobForecasterTest, WarnsOnceThePeakExceedsMemoryAndDiskTogether) {
+  simulation::Simulator simulator({.node_count = 1}, [](Environment&) { return nullptr; });
+  SearchRequest request;
+  request.canonical_puzzle =
+      serialize_puzzle(parse_test_puzzle("start = ['123', '456', '78.']\ndistinct = true").puzzle);
+  SearchProgress progress;
+  progress.capacity = {.memory_bytes = 1e12, .disk_bytes = 0};
+  JobForecaster forecaster(simulator.get_environment(0), request, [&] { return progress; });
+  for (std::uint64_t count = 1; count <= 1024; count *= 2) {
+    progress.depth_histogram.push_back(count);
+    progress.positions_so_far += count;
+    progress.output_bytes += 1000 * count;
+    simulator.run_for(std::chrono::seconds(1));
+  }
+  const StorageSize peak = forecaster.get_progress().estimated_peak.value();
+  EXPECT_GT(peak.memory_bytes, 1000 * 20'000) << "the widest depth lies ahead";
+  EXPECT_EQ(forecaster.get_progress().capacity_warning, "");
+
+  progress.capacity = {.memory_bytes = peak.memory_bytes / 4, .disk_bytes = peak.memory_bytes};
+  EXPECT_EQ(forecaster.get_progress().capacity_warning, "");
+  EXPECT_DOUBLE_EQ(forecaster.get_progress().estimated_peak->disk_bytes,
+                   peak.disk_bytes + (0.75 * peak.memory_bytes));
+
+  progress.capacity = {.memory_bytes = 1 << 20, .disk_bytes = 2 << 20};
+  EXPECT_THAT(forecaster.get_progress().capacity_warning,
+              testing::HasSubstr("have 1.0 MiB and 2.0 MiB"));
 }
 
 }  // namespace

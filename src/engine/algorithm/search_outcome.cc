@@ -81,6 +81,7 @@ SearchProgress describe_progress(const wire::SearchState& state) {
                         state.phase().kind() == wire::PHASE_KIND_BOUNDED;
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = std::max(state.width(), 1U);
+  progress.output_bytes = get_sum(state.counters(), kOutputByteCounter);
   progress.elapsed_seconds = std::chrono::duration<double>(get_reported_search_time(state)).count();
   return progress;
 }

@@ -58,6 +58,7 @@ SearchProgress JobDriver::get_progress() const {
   SearchProgress progress = describe_progress(state_);
   progress.add_earlier_progress(progress_before_restart_);
   progress.node_count = width_;
+  if (attempt_) progress.capacity = attempt_->selector->sum_capacities();
   const Duration round_time =
       std::max(search_time_.get_round_total(), get_reported_search_time(state_));
   progress.elapsed_seconds = std::chrono::duration<double>(round_time).count();

@@ -133,14 +133,29 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
                          (invitation.requires_entries && reply.entries().empty()));
     if (leaves && !reply.entries().empty())
       invitation.selection.draining_nodes.push_back(get_member_id(node_id));
-    if (!leaves) member_capacity_bytes_ = std::min(member_capacity_bytes_, reply.capacity_bytes());
-    return leaves;
+    if (leaves) return true;
+    member_capacity_bytes_ = std::min(member_capacity_bytes_, reply.capacity_bytes());
+    capacities_[node_id] = {static_cast<double>(reply.capacity_bytes()),
+                            static_cast<double>(reply.disk_capacity_bytes())};
+    return false;
   });
   for (const NodeId node_id : arrange_invited_nodes(invitation)) {
     invitation.selection.members.push_back(get_member_id(node_id));
     if (invitation.checks_links) exclusions_.record_passed_link_check(node_id);
   }
   invitation.completion(std::move(invitation.selection));
+}
+
+StorageSize MemberSelector::sum_capacities() const {
+  // A driver that searches alone sends no invitation.
+  StorageSize sum{static_cast<double>(environment_.memory_accountant.get_capacity_bytes()),
+                  static_cast<double>(environment_.file_system->get_usage().capacity_bytes)};
+  for (const auto& [node_id, capacity] : capacities_) {
+    if (node_id == environment_.node_id) continue;
+    sum.memory_bytes += capacity.memory_bytes;
+    sum.disk_bytes += capacity.disk_bytes;
+  }
+  return sum;
 }
 
 void MemberSelector::remove_unreachable_nodes(Invitation& invitation,

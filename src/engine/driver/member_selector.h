@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -49,6 +50,8 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   void set_min_capacity(std::uint64_t capacity_bytes) { min_capacity_bytes_ = capacity_bytes; }
   // Returns the least capacity of the members so far.
   [[nodiscard]] std::uint64_t get_member_capacity() const { return member_capacity_bytes_; }
+  // Returns the memory and disk of the members so far, as of their invitations.
+  [[nodiscard]] StorageSize sum_capacities() const;
 
   // Returns true if invite_missing_members has selected the node, or found it among the members.
   [[nodiscard]] bool has_added_member(NodeId node_id) const {
@@ -82,6 +85,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   std::set<NodeId> added_node_ids_;
   std::uint64_t min_capacity_bytes_ = 0;
   std::uint64_t member_capacity_bytes_ = UINT64_MAX;
+  std::map<NodeId, StorageSize> capacities_;
   int pending_invitation_count_ = 0;
   bool has_new_candidates_ = false;
   TimePoint next_invite_time_ = TimePoint::min();
