@@ -101,6 +101,12 @@ CONFIGURATIONS = {
         "MAX_RESTART_COUNT=1 OMIT_STORE_NUMBERS",
     ],
     "seed_snapshot": ["", "OMIT_SEPARATE_ROLE", "OMIT_OLDER_DEPTH", "OMIT_FILTER_OF_PARTIAL_RUNS"],
+    "interrupted_step": [
+        "",
+        "OMIT_RESTRICTION_OF_TASKS",
+        "OMIT_HISTORY_OF_OUTPUTS",
+        "OMIT_PARTIAL_COUNTS",
+    ],
     "replay": [
         "STEP_COUNT=3 FAILURE_COUNT=1",
         "STEP_COUNT=2 FAILURE_COUNT=2",

@@ -22,12 +22,6 @@
 namespace neroli::simulation {
 namespace {
 
-struct AimedPuzzle {
-  Puzzle puzzle;
-  SolvedPuzzle solved;
-  std::optional<PuzzleAnalysis> analysis;
-};
-
 Puzzle generate_matrix_puzzle(std::uint64_t seed) {
   constexpr std::size_t kMinDepthCount = 8;
   for (;; seed += std::uint64_t{1} << 32) {
@@ -41,61 +35,6 @@ Puzzle generate_matrix_puzzle(std::uint64_t seed) {
     if (solve_puzzle("aimed", puzzle).result.depth_histogram.size() >= kMinDepthCount)
       return puzzle;
   }
-}
-
-// Consecutive seeds share a puzzle, because solving it costs more than a simulation.
-const AimedPuzzle& get_aimed_puzzle(std::uint64_t seed) {
-  constexpr std::array kNames = {"small-huarong-dao-step", "small-huarong-dao-slide",
-                                 "small-huarong-dao-piece"};
-  static std::map<std::uint64_t, AimedPuzzle> puzzles;
-  const std::uint64_t index =
-      seed % 16 == 0 ? seed / 16 % kNames.size() : kNames.size() + seed / 16;
-  const auto [entry, is_new] = puzzles.try_emplace(index);
-  AimedPuzzle& aimed = entry->second;
-  if (!is_new) return aimed;
-  aimed.puzzle =
-      index < kNames.size() ? read_workload(kNames.at(index)) : generate_matrix_puzzle(index);
-  aimed.solved = solve_puzzle("aimed", aimed.puzzle);
-  if (index >= kNames.size() && list_pieces(aimed.puzzle).size() > 1)
-    aimed.analysis = compute_reference_analysis(aimed.puzzle, 30'000);
-  return aimed;
-}
-
-Scenario draw_aimed_scenario(Random& random, const PuzzleResult& result) {
-  const std::size_t node_count = random.draw_element(std::array{2, 3, 3, 4, 5, 7, 9, 11});
-  Scenario scenario = create_large_job_scenario(node_count, random.draw_bits());
-  scenario.options.worker_count = random.draw_boolean(0.25) ? (node_count - 1) / 2 : 0;
-  const double loopback_probability = random.draw_element(std::array{0.0, 0.5, 1.0});
-  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
-    if (random.draw_boolean(loopback_probability)) scenario.loopback_ids.insert(node_id);
-  }
-  scenario.options.max_thread_count = random.draw_integer(1, 3);
-  scenario.options.nodes_per_machine = random.draw_integer(1, 2);
-  scenario.options.work_duration = {1ms, draw_log_uniform(random, 2ms, 40ms), 0.05, 100ms};
-  SearchTuning& tuning = scenario.tuning = draw_scenario(random.draw_bits(), node_count).tuning;
-  tuning.bounded_search_depth.reset();
-  tuning.min_probe_work = UINT32_MAX;
-  // With more positions per thread, thin depths narrow the search.
-  tuning.positions_per_thread = random.draw_element(std::array{1, 1, 8, 64});
-  tuning.min_task_key_count = draw_log_uniform(random, 1, 16);
-  tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 8);
-  tuning.min_lookahead_key_count = 1;
-  tuning.min_cut_key_count = 1;
-  tuning.has_small_bands = true;
-  tuning.max_mesh_size = random.draw_element(std::array{4, 64});
-  tuning.conversion_depth = random.draw_integer(0, result.depth_histogram.size() / 2);
-  return scenario;
-}
-
-JobOptions draw_aimed_options(Random& random, const AimedPuzzle& aimed) {
-  JobOptions options;
-  if (random.draw_boolean(0.3)) options.representation = RepresentationKind::kMatrices;
-  if (random.draw_boolean(0.3)) options.max_positions = aimed.solved.result.reachable_positions;
-  const std::uint64_t kind = random.draw_integer(0, 5);
-  options.find_hardest_start = kind < 2;
-  options.solution_only = kind == 2 && !aimed.puzzle.goals.empty();
-  options.analyze = kind == 3 && aimed.analysis && options.max_positions == 0;
-  return options;
 }
 
 class AimedFaults {
@@ -193,8 +132,65 @@ class AimedFaults {
   std::size_t node_count_ = simulator_.get_node_count();
 };
 
-std::string compare_outcome(const SearchOutcome& outcome, const AimedPuzzle& aimed,
-                            const JobOptions& options) {
+}  // namespace
+
+// Consecutive seeds share a puzzle, because solving it costs more than a simulation.
+const AimedPuzzle& get_aimed_puzzle(std::uint64_t seed) {
+  constexpr std::array kNames = {"small-huarong-dao-step", "small-huarong-dao-slide",
+                                 "small-huarong-dao-piece"};
+  static std::map<std::uint64_t, AimedPuzzle> puzzles;
+  const std::uint64_t index =
+      seed % 16 == 0 ? seed / 16 % kNames.size() : kNames.size() + seed / 16;
+  const auto [entry, is_new] = puzzles.try_emplace(index);
+  AimedPuzzle& aimed = entry->second;
+  if (!is_new) return aimed;
+  aimed.puzzle =
+      index < kNames.size() ? read_workload(kNames.at(index)) : generate_matrix_puzzle(index);
+  aimed.solved = solve_puzzle("aimed", aimed.puzzle);
+  if (index >= kNames.size() && list_pieces(aimed.puzzle).size() > 1)
+    aimed.analysis = compute_reference_analysis(aimed.puzzle, 30'000);
+  return aimed;
+}
+
+Scenario draw_aimed_scenario(Random& random, const PuzzleResult& result) {
+  const std::size_t node_count = random.draw_element(std::array{2, 3, 3, 4, 5, 7, 9, 11});
+  Scenario scenario = create_large_job_scenario(node_count, random.draw_bits());
+  scenario.options.worker_count = random.draw_boolean(0.25) ? (node_count - 1) / 2 : 0;
+  const double loopback_probability = random.draw_element(std::array{0.0, 0.5, 1.0});
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+    if (random.draw_boolean(loopback_probability)) scenario.loopback_ids.insert(node_id);
+  }
+  scenario.options.max_thread_count = random.draw_integer(1, 3);
+  scenario.options.nodes_per_machine = random.draw_integer(1, 2);
+  scenario.options.work_duration = {1ms, draw_log_uniform(random, 2ms, 40ms), 0.05, 100ms};
+  SearchTuning& tuning = scenario.tuning = draw_scenario(random.draw_bits(), node_count).tuning;
+  tuning.bounded_search_depth.reset();
+  tuning.min_probe_work = UINT32_MAX;
+  // With more positions per thread, thin depths narrow the search.
+  tuning.positions_per_thread = random.draw_element(std::array{1, 1, 8, 64});
+  tuning.min_task_key_count = draw_log_uniform(random, 1, 16);
+  tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 8);
+  tuning.min_lookahead_key_count = 1;
+  tuning.min_cut_key_count = 1;
+  tuning.has_small_bands = true;
+  tuning.max_mesh_size = random.draw_element(std::array{4, 64});
+  tuning.conversion_depth = random.draw_integer(0, result.depth_histogram.size() / 2);
+  return scenario;
+}
+
+JobOptions draw_aimed_options(Random& random, const AimedPuzzle& aimed) {
+  JobOptions options;
+  if (random.draw_boolean(0.3)) options.representation = RepresentationKind::kMatrices;
+  if (random.draw_boolean(0.3)) options.max_positions = aimed.solved.result.reachable_positions;
+  const std::uint64_t kind = random.draw_integer(0, 5);
+  options.find_hardest_start = kind < 2;
+  options.solution_only = kind == 2 && !aimed.puzzle.goals.empty();
+  options.analyze = kind == 3 && aimed.analysis && options.max_positions == 0;
+  return options;
+}
+
+std::string compare_aimed_outcome(const SearchOutcome& outcome, const AimedPuzzle& aimed,
+                                  const JobOptions& options) {
   PuzzleResult expected = aimed.solved.result;
   if (options.solution_only) expected.clear_counts();
   if (outcome.result != expected) {
@@ -208,8 +204,6 @@ std::string compare_outcome(const SearchOutcome& outcome, const AimedPuzzle& aim
     return "analysis differs";
   return "";
 }
-
-}  // namespace
 
 RepresentationCheck check_aimed_faults(std::uint64_t seed) {
   const AimedPuzzle& aimed = get_aimed_puzzle(seed);
@@ -239,8 +233,8 @@ RepresentationCheck check_aimed_faults(std::uint64_t seed) {
     const Job ended = job.wait_for_end(0);
     if (!ended.outcome) return {ended.error, ""};
     if (get_probe_counts()["engine.digest_mismatch"] != mismatch_count)
-      return {"", "a digest differs; " + compare_outcome(*ended.outcome, aimed, options)};
-    return {"", compare_outcome(*ended.outcome, aimed, options)};
+      return {"", "a digest differs; " + compare_aimed_outcome(*ended.outcome, aimed, options)};
+    return {"", compare_aimed_outcome(*ended.outcome, aimed, options)};
   } catch (const std::runtime_error& error) {
     return {error.what(), ""};
   }

@@ -32,6 +32,12 @@ Cluster::Cluster(const Scenario& scenario)
                 }));
           }) {}
 
+void Cluster::hand_over_searches(NodeId node_id, std::function<void()> completion) {
+  node_id < get_node_count()
+      ? get_service(node_id).hand_over_searches(std::move(completion))
+      : simulator.get_software<MemberService>(node_id).hand_over_searches(std::move(completion));
+}
+
 bool Cluster::is_responsive(NodeId node_id) const {
   return simulator.is_running(node_id) && !simulator.is_paused(node_id);
 }

@@ -26,6 +26,8 @@ class Cluster {
 
   // Precondition: simulator.is_running(node_id).
   JobService& get_service(NodeId node_id) { return simulator.get_software<JobService>(node_id); }
+  // Does what SIGTERM does to a node or a worker, with the same precondition.
+  void hand_over_searches(NodeId node_id, std::function<void()> completion);
   [[nodiscard]] std::size_t get_node_count() const { return stores.size(); }
   [[nodiscard]] std::size_t get_majority_size() const { return stores.size() / 2 + 1; }
   // Returns true if the node is running and not paused.

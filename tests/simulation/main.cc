@@ -13,6 +13,7 @@
 #include "tests/simulation/diverged_attempts.h"
 #include "tests/simulation/representation_check.h"
 #include "tests/simulation/seed_run.h"
+#include "tests/simulation/stop_check.h"
 #include "tests/support/run_main.h"
 
 namespace neroli::simulation {
@@ -86,6 +87,7 @@ int run_program(int argument_count, char** arguments) {
        {std::tuple("--lots", &check_random_lot, "lane labels"),
         std::tuple("--matrices", &check_random_matrices, "bit matrices"),
         std::tuple("--aimed", &check_aimed_faults, "matrices with faults near cuts and seeds"),
+        std::tuple("--stops", &check_planned_stops, "searches whose machines get SIGTERM"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
         std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
         std::tuple("--rules", &check_random_rules, "thin walls, stops and groups"),

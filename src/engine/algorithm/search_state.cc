@@ -52,6 +52,14 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   for (const wire::StepSpan& span : state.step_spans()) {
     if (span.action() == wire::ROUND_ACTION_CONVERT && span.first_step() < state.step())
       conversion_age = state.step() - span.first_step();
+    if (conversion_age && !span.continued_intervals().empty()) --*conversion_age;
+  }
+  if (is_continuation(state, state.step()) && !has_labels) {
+    // An unfinished interval has passed on its accepted keys, which differ between executions, but
+    // not the older depth of its seeds.
+    const bool has_matrices = RepresentationChoice::decode_id(state.representation_id()).kind ==
+                              RepresentationKind::kMatrices;
+    if (role == (has_matrices ? kOlderRole : kPreviousRole)) return false;
   }
   if (role == kPreviousRole || role == kOlderRole)
     return !conversion_age || *conversion_age > (role == kPreviousRole ? 1 : 2);
@@ -178,6 +186,30 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
   }
 }
 
+// The members then hand the search over, and discard their lookahead.
+void interrupt_step(wire::SearchState& state, const wire::RoundSummary& summary) {
+  record_probe("engine.interrupt_step");
+  merge_summary(*state.mutable_partial_results(), extract_step_results(summary));
+  const wire::IntervalList& list = summary.unfinished_intervals();
+  std::vector<PrefixInterval> intervals;
+  intervals.reserve(list.firsts_size());
+  for (int index = 0; index < list.firsts_size(); ++index)
+    intervals.push_back({list.firsts(index), list.lasts().at(index)});
+  record_continuation(state, intervals);
+  state.set_suspension(wire::SUSPENSION_BARRIER);
+}
+
+void end_step(wire::SearchState& state, const wire::RoundSummary& summary,
+              const AttemptContext& context) {
+  if (summary.has_unfinished_intervals()) return interrupt_step(state, summary);
+  if (!state.has_partial_results()) return finish_step(state, summary, context);
+  record_probe("engine.finish_continuation");
+  wire::RoundSummary whole = summary;
+  merge_summary(whole, state.partial_results());
+  state.clear_partial_results();
+  finish_step(state, whole, context);
+}
+
 // Returns the positions that the tables stand for in the choice of the width. A change of the width
 // builds them again, so a search spreads them out early, and leaves them only far behind its peak.
 std::uint64_t estimate_table_size(const wire::SearchState& state) {
@@ -223,6 +255,7 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   *earlier.mutable_goal_key() = state.goal_key();
   earlier.set_goal_depth(state.goal_depth());
   *earlier.add_step_spans() = span;
+  if (is_continuation(state, step + 1)) *earlier.add_step_spans() = find_step_span(state, step + 1);
   earlier.set_epoch(state.epoch());
   earlier.set_table_load(state.table_load());
   earlier.set_representation_kind(state.representation_kind());
@@ -243,12 +276,17 @@ std::uint64_t get_input_representation_id(const wire::SearchState& state, std::u
 SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
                           const wire::RoundSummary& summary) {
   SumList next_digests = summary.written_digests();
+  const bool continues = is_continuation(state, state.step());
   for (const RunRole role : kRunRoles) {
     if (!reads_role(state.action(), role)) continue;
-    const KeyDigest read = get_digest(summary.read_digests(), role);
+    // A continuation reports the output of the depth's earlier steps in the retained roles.
+    const KeyDigest read =
+        get_digest(summary.read_digests(), continues ? swap_retention(role) : role);
     compare_digests(state, role, read, get_digest(expected_digests, role));
     if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
       add_digest(next_digests, kCandidateRole, read);
+    } else if (continues) {
+      if (role < kRetainedOlderRole) add_digest(next_digests, role, read);
     } else if (const std::optional<RunRole> next_role = get_next_role(role);
                next_role && state.action() == wire::ROUND_ACTION_STEP) {
       add_digest(next_digests, *next_role, read);
@@ -294,14 +332,13 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     state.set_suspension(static_cast<wire::Suspension>(state.suspension() + 1));
     if (state.suspension() == wire::SUSPENSION_COMPLETE) return;
   }
+  if (!summary.exceeds_position_limit() && !summary.has_representation_error())
+    *state.mutable_expected_digests() = verify_step_input(state, state.expected_digests(), summary);
   state.set_step(state.step() + 1);
   state.clear_has_seeds();
   state.set_width(next_width);
   if (summary.share_size() > 0) state.set_share_size(summary.share_size());
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
-
-  if (!summary.exceeds_position_limit() && !summary.has_representation_error())
-    *state.mutable_expected_digests() = verify_step_input(state, state.expected_digests(), summary);
 
   if (summary.exceeds_position_limit()) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
@@ -316,7 +353,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     select_smallest_key(summary, *context.space, *state.mutable_hardest_key());
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
-    finish_step(state, summary, context);
+    end_step(state, summary, context);
   } else {
     state.set_action(wire::ROUND_ACTION_STEP);
   }
@@ -372,6 +409,7 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {
+  if (state.has_partial_results()) return get_digest(state.expected_digests(), kOlderRole).count;
   return get_previous_digest(state.expected_digests(), state.has_seeds()).count;
 }
 

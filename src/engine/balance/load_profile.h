@@ -12,7 +12,7 @@
 namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
-inline constexpr RoleArray<std::uint64_t> kRoleLoads{1, 1, 8, 3, 0, 8};
+inline constexpr RoleArray<std::uint64_t> kRoleLoads{1, 1, 8, 3, 0, 8, 1, 1, 8, 3, 8};
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);

@@ -145,9 +145,10 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   state_ = state;
   known_epoch_ = state.epoch();
   is_waiting_for_tables_ = false;
-  if (std::exchange(attempt_->may_need_draining_nodes, attempt_->is_replaying))
-    leaving_ids_.clear();
   if (std::exchange(attempt_->is_replaying, false)) {
+    attempt_->leave_time.reset();
+    attempt_->may_need_draining_nodes = true;
+    release_draining_nodes();
     spdlog::info("job {}: the replay took {} ms", request_.job_id,
                  (environment_.clock->get_time() - recovery_time_) / std::chrono::milliseconds(1));
   }

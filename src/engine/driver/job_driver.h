@@ -50,7 +50,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     return state_.members_size() > 1 || state_.share_size() > 0;
   }
 
-  // Continues the search on its share, within two depths and without losing work.
+  // Continues the search on its share, within seconds and without losing work.
   void request_handover();
 
   // Returns true while `node_id`, which is about to stop, has work to hand over.
@@ -72,11 +72,17 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool omits_outputs = false;
     bool is_replaying = false;
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
-    bool may_need_draining_nodes = false;  // Until the round after the replay has ended.
+    bool may_need_draining_nodes = false;  // Until all members have ended the replay.
     std::function<void()> continue_on_share;
     std::unique_ptr<Timer> pause_notification_timer;
     std::size_t roster_size = 1;
     bool has_failed = false;
+    bool has_replayed_steps = false;        // Its replay does more than move snapshots.
+    std::vector<NodeId> replay_member_ids;  // With the draining nodes.
+    std::unique_ptr<Timer> interruption_timer;
+    std::unique_ptr<Timer> release_timer;
+    std::optional<TimePoint> leave_time;  // Since when a stopping member has waited for it.
+    std::set<BootId> evacuating_boot_ids;
   };
 
   wire::RoundSummary take_directives() override;
@@ -96,6 +102,12 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void apply_decision(RecoveryDecision decision, const RecoverySituation& situation);
   // Returns true if the replies change the terms of the invitation, which must then be repeated.
   bool update_invitation_terms(const RecoveryInput& input);
+  // Makes the members interrupt their step after `delay`.
+  void schedule_interruption(Duration delay);
+  [[nodiscard]] wire::SearchCall create_activity_query() const;
+  void release_draining_nodes();
+  // Ends the attempt, without counting a recovery, if a stopping member has waited for too long.
+  void enforce_handover_timeout();
   // Ends the attempt at once if this node is between two rounds, and has all ranges.
   bool suspend_alone();
   void save_search();
@@ -169,6 +181,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   bool is_waiting_for_tables_ = false;
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
   std::set<NodeId> leaving_ids_;               // Since the last replay.
+  std::set<BootId> evacuated_boot_ids_;        // Stopping processes that no attempt needs any more.
   bool is_every_node_leaving_ = false;
   bool must_park_search_ = false;  // The AdmissionQueue needs its memory.
   bool is_parked_ = false;

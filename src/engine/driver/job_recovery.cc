@@ -26,6 +26,10 @@ constexpr Duration kStorageRetryDelay = std::chrono::seconds(30);
 }  // namespace
 
 void JobDriver::handle_failure(const wire::Failure& failure) {
+  if (failure.cause() == wire::FAILURE_CAUSE_HANDOVER) {
+    evacuated_boot_ids_.merge(attempt_->evacuating_boot_ids);
+    return schedule_recovery({});
+  }
   // An ended search needs no member: only its trace can still fail, or wait for a hung disk.
   if (!is_search_ended(state_) || attempt_->is_replaying ||
       failure.cause() == wire::FAILURE_CAUSE_HUNG_DISK)
@@ -72,59 +76,6 @@ void JobDriver::schedule_recovery(Duration delay) {
   attempt_->has_failed = true;
   attempt_->stall_detector = nullptr;
   timer_ = environment_.clock->start_timer(delay, [this] { begin_attempt(true); });
-}
-
-void JobDriver::request_handover() {
-  if (attempt_) attempt_->directives.set_requests_suspension(true);
-}
-
-bool JobDriver::suspend_alone() {
-  if (attempt_->has_failed || !attempt_->member->keep_suspended_snapshot()) return false;
-  record_probe("engine.suspend_alone");
-  state_.set_suspension(wire::SUSPENSION_COMPLETE);
-  schedule_recovery({});
-  return true;
-}
-
-bool JobDriver::handle_leave(NodeId node_id) {
-  const bool is_own_stop = node_id == environment_.node_id;
-  if (is_parked_ && is_own_stop && !request_.claim->is_waiting()) {
-    must_save_search_ = true;
-    leaving_ids_.insert(node_id);
-    request_.claim->request_grant({JobPhase::kHandover, claimed_bytes_},
-                                  [weak_self = weak_from_this()] {
-                                    if (const auto self = weak_self.lock()) self->unpark_search();
-                                  });
-  }
-  if (!attempt_ || is_every_node_leaving_) return is_own_stop && must_save_search_;
-  const bool is_in_rounds = attempt_->stall_detector && !attempt_->is_replaying;
-  // A search that has never asked for a share is cheap to repeat.
-  const bool is_small = !has_used_share() && !share_.has_demand();
-  must_save_search_ |= is_own_stop && !is_small && is_in_rounds && state_.width() <= 1 &&
-                       tuning_.solo_snapshot_interval != Duration::max();
-  leaving_ids_.insert(node_id);
-  const auto can_drive_on = [this](NodeId other_id) {
-    return environment_.configuration->contains(other_id) && !leaving_ids_.contains(other_id);
-  };
-  if (!(is_own_stop && must_save_search_) &&
-      std::ranges::none_of(list_reachable_nodes(), can_drive_on))
-    return false;
-  if (is_in_rounds && !attempt_->may_need_draining_nodes) {
-    const bool is_member = std::ranges::count(list_member_node_ids(state_), node_id) > 0 ||
-                           attempt_->selector->has_added_member(node_id);
-    if ((is_small && is_own_stop) || !is_member) {
-      leaving_ids_.erase(node_id);
-      // The node can have accepted an invitation before it began to stop.
-      return !is_member && attempt_->selector->has_pending_invitation();
-    }
-    request_handover();
-  }
-  // A handover does not wait for a share.
-  if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
-    waiting_reason_.clear();
-    if (attempt_->may_need_draining_nodes || !suspend_alone()) action();
-  }
-  return waiting_reason_.empty();
 }
 
 RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
@@ -245,6 +196,9 @@ void JobDriver::save_search() {
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   if (adopt_later_analysis(selection.replies)) return;
+  std::erase_if(selection.draining_nodes, [this](const wire::MemberId& member) {
+    return evacuated_boot_ids_.contains(member.boot_id());
+  });
   selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
                            selection.draining_nodes.end());
   RecoveryInput input{.replies = std::move(selection.replies),
@@ -318,6 +272,13 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   attempt_->is_replaying = true;
   attempt_->holder_count = state.members_size();
   const wire::ReplayPlan& replay = plan.join->replay();
+  attempt_->replay_member_ids = list_member_node_ids(state);
+  attempt_->has_replayed_steps = replay.steps_size() > 1;
+  attempt_->evacuating_boot_ids = std::move(plan.evacuating_boot_ids);
+  if (replay.has_evacuated_plan()) {
+    spdlog::info("job {}: stopping nodes copy their logs before a replay", request_.job_id);
+    return start_replay(*plan.join);
+  }
   spdlog::info(
       "job {}: resuming at depth {} with {} nodes; {} of them replay {:.1f}% of the work, in {} "
       "depths",

@@ -64,8 +64,7 @@ void JobDriver::handle_share(MachineShare share) {
 // A handover keeps its thread until the previous driver can leave, which bounds their number.
 void JobDriver::update_claim() {
   const bool is_handover = request_.claim->get_demand().phase == JobPhase::kHandover;
-  if (is_handover ? attempt_->is_replaying ||
-                        (attempt_->may_need_draining_nodes && !attempt_->continue_on_share)
+  if (is_handover ? attempt_->is_replaying || attempt_->may_need_draining_nodes
                   : !share_.has_demand())
     return;
   const bool is_idle = share_.has_demand() && (!share_.get_share() || share_.is_share_empty());
@@ -129,9 +128,7 @@ void JobDriver::wait_for_share(std::function<void()> action) {
 void JobDriver::schedule_pause_notification(Duration delay) {
   const auto notify_members = [this, delay] {
     if (!attempt_->continue_on_share) return;
-    wire::SearchCall call;
-    call.set_job_id(request_.job_id);
-    call.mutable_query_activity()->set_attempt_id(attempt_->id);
+    wire::SearchCall call = create_activity_query();
     call.mutable_query_activity()->set_is_driver_paused(true);
     node_.call_nodes(call, list_member_node_ids(state_), [](const GatherReplies&) {});
     schedule_pause_notification(std::min(2 * delay, tuning_.stall_timeout));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/protocol/search_history.h"
+#include "engine/replay/evacuation.h"
 #include "engine/replay/replay_plan.h"
 #include "engine/round/step_cache.h"
 #include "jobs/recovery_policy.h"
@@ -163,13 +165,33 @@ Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& i
              : Duration();
 }
 
+// Returns true if the driver of the newest attempt has ended it for a stopping node.
+bool follows_planned_end(const RecoveryInput& input, std::uint64_t epoch) {
+  return std::ranges::any_of(input.replies, [&](const auto& entry) {
+    return entry.second.has_planned_end() && entry.second.next_epoch() == epoch;
+  });
+}
+
+// A replay has already outlasted the handover_timeout of these nodes.
+void plan_evacuation(const RecoveryInput& input, RecoveryPlan& plan) {
+  if (plan.join->replay().steps_size() == 1 || !follows_planned_end(input, plan.epoch)) return;
+  for (const wire::MemberId& member : std::span(input.members).last(input.draining_node_count)) {
+    if (input.replies.at(member.node_id()).is_stopping())
+      plan.evacuating_boot_ids.insert(member.boot_id());
+  }
+  if (plan.evacuating_boot_ids.empty()) return;
+  convert_to_evacuation(*plan.join->mutable_replay());
+  plan.max_delay = {};
+}
+
 void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
                    const NodeResources& node, RecoveryPlan& plan) {
   const double holder_count = replay.plan.steps(0).snapshots_size();
   const bool replays = replay.plan.steps_size() > 1;
   plan.replayed_share = compute_replayed_share(replay);
   // Beside a replay of most of the work, an estimate could count more than one whole search.
-  const bool estimates_lost_work = replays && plan.replayed_share < 0.5;
+  const bool estimates_lost_work =
+      replays && !follows_planned_end(input, plan.epoch) && plan.replayed_share < 0.5;
   plan.counters = recover_counters(
       input.replies, input.known_counters,
       estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
@@ -179,7 +201,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
       !replays && state.suspension() >= wire::SUSPENSION_BARRIER &&
       state.epoch() >= input.known_epoch &&
       get_sum(plan.counters, kExpandedCounter) == get_sum(state.counters(), kExpandedCounter);
-  plan.is_recovery = !plan.is_handover;
+  plan.is_recovery = !plan.is_handover && !follows_planned_end(input, plan.epoch);
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
 
   // While failures recur, the next one comes before a restarted node could get ranges. Among few
@@ -282,6 +304,8 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     for (const wire::EntryHeader& entry : listings.back()->entries())
       plan.epoch = std::max(plan.epoch, entry.epoch() + 1);
   }
+  for (const auto& [node_id, reply] : input.replies)
+    plan.epoch = std::max(plan.epoch, reply.next_epoch());
   plan.counters = recover_counters(input.replies, input.known_counters, 0);
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
@@ -291,10 +315,12 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     if (RestorableState* const chosen = choose_state(states, node.tuning)) {
       distribute_replay(*chosen->state, input, node, chosen->replay);
       complete_plan(*chosen->state, input, std::move(chosen->replay), node, plan);
+      plan_evacuation(input, plan);
       return plan;
     }
   }
-  plan.is_recovery = input.has_started || get_sum(plan.counters, kExpandedCounter) > 0;
+  plan.is_recovery = (input.has_started || get_sum(plan.counters, kExpandedCounter) > 0) &&
+                     !follows_planned_end(input, plan.epoch);
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
   return plan;
 }

@@ -45,6 +45,9 @@ class AttemptLinks {
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const;
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_undelivered_frames() const;
+  [[nodiscard]] bool is_awaited(NodeId peer) const {
+    return links_.contains(peer) && links_.at(peer).is_awaited();
+  }
   [[nodiscard]] bool owes_acknowledgement() const;
   [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/protocol/search_history.h"
+
 namespace neroli {
 
 void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
@@ -27,7 +29,7 @@ void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
   }
 }
 
-void ListingReader::read_step(std::uint64_t history_id, std::uint64_t step,
+void ListingReader::read_step(const wire::SearchState& state, std::uint64_t step,
                               std::vector<ListedEntry>& entries) {
   for (; index_ < reply_.entries_size() && reply_.entries(index_).step() >= step; ++index_) {
     const wire::EntryHeader& header = reply_.entries(index_);
@@ -36,7 +38,7 @@ void ListingReader::read_step(std::uint64_t history_id, std::uint64_t step,
     IntervalSet kept;
     if (header.kind() == wire::ENTRY_KIND_OUTPUT) kept = coder_.decode_next(header.kept());
     IntervalSet covered = coder_.decode_next(header.covered());
-    if (history_id_ == history_id && header.step() == step) {
+    if (header.step() == step && history_id_ == get_entry_history_id(state, header.kind(), step)) {
       entries.push_back({&header, holder_, attempt_id_, std::move(covered), std::move(kept)});
     }
   }

@@ -27,9 +27,10 @@ class ListingReader {
   // `reply` must outlive the reader and its results.
   ListingReader(const wire::InviteReply& reply, Slot holder) : reply_(reply), holder_(holder) {}
 
-  // Appends the entries of one step of one history. Precondition: `step` is less than in the last
-  // call.
-  void read_step(std::uint64_t history_id, std::uint64_t step, std::vector<ListedEntry>& entries);
+  // Appends the entries of one step in the history of `state`. Precondition: `step` is less than in
+  // the last call.
+  void read_step(const wire::SearchState& state, std::uint64_t step,
+                 std::vector<ListedEntry>& entries);
 
  private:
   const wire::InviteReply& reply_;

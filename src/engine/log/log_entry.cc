@@ -10,22 +10,6 @@
 #include "search/runs/record_run.h"
 
 namespace neroli {
-namespace {
-
-// Returns the map that gives `intervals` to owner 1, and all other prefixes to owner 0.
-PartitionMap build_membership_map(const IntervalSet& intervals) {
-  PartitionMap map;
-  for (const KeyWord boundary : encode_intervals(intervals)) {
-    if (boundary > 0) {
-      map.first_prefixes.push_back(boundary);
-      map.owners.push_back(map.owners.back());
-    }
-    map.owners.back() ^= 1;
-  }
-  return map;
-}
-
-}  // namespace
 
 EntryKey get_entry_key(const wire::EntryHeader& header) {
   return {header.step(), header.kind(), header.attempt_id(), header.slot()};
@@ -89,6 +73,7 @@ EncodedBlocks encode_blocks(const EntryContent& content, bool compresses) {
   EncodedBlocks encoded{SegmentFile::create_buffer(), {}};
   const auto append_block = [&](PrefixInterval bounds, std::string_view bytes) {
     encoded.blocks.push_back({.bounds = bounds,
+                              .destination = kNoOwner,
                               .offset = encoded.buffer.size(),
                               .size = static_cast<std::uint32_t>(bytes.size())});
     encoded.buffer += bytes;

@@ -57,7 +57,9 @@ void SearchLog::store_entry(EntryPointer entry) {
   EntryPointer& stored = entries_[get_entry_key(entry->header)];
   index_memory_.set_byte_count(index_memory_.get_byte_count() + estimate_index_bytes(*entry) -
                                (stored ? estimate_index_bytes(*stored) : 0));
-  if (is_output(*entry)) output_bytes_ += count_content_bytes(entry->content);
+  if (is_output(*entry))
+    output_bytes_ +=
+        count_content_bytes(entry->content) - (stored ? count_content_bytes(stored->content) : 0);
   stored = std::move(entry);
 }
 
@@ -128,7 +130,7 @@ void SearchLog::release_entries(EntryList entries) {
 
 void SearchLog::save_entry(LogEntry entry, bool may_defer) {
   if (entries_.contains(get_entry_key(entry.header))) return;
-  if (is_snapshot(entry) && !entry.header.is_checkpoint()) {
+  if (is_snapshot(entry) && !entry.header.is_checkpoint() && !entry.header.is_copy()) {
     // The loss of a member is likelier than that of all power, so the output entries come first.
     if (entry.header.state().width() > 1 &&
         !has_space_for_snapshot(free_bytes_, count_content_bytes(entry.content),
@@ -172,7 +174,7 @@ void SearchLog::write_entry(const EntryPointer& entry, const std::function<void(
   }
   const auto finish_snapshot =
       [this, self = shared_from_this(), key, completion,
-       is_routine = !entry->header.is_checkpoint(),
+       is_routine = !entry->header.is_checkpoint() && !entry->header.is_copy(),
        start_time = environment_.clock->get_time()](const std::optional<LogEntry>& written) {
         if (is_routine) is_saving_snapshot_ = false;
         has_new_snapshot_ = true;

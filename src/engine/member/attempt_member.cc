@@ -1,12 +1,14 @@
 #include "engine/member/attempt_member.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/member/member_join.h"
 #include "engine/protocol/message_codec.h"
+#include "engine/replay/evacuation.h"
 #include "engine/round/single_task_rounds.h"
 #include "jobs/job_record.h"
 
@@ -48,6 +50,7 @@ std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
 
 void AttemptMember::start_search(wire::SearchState state) {
   run_and_advance([&] {
+    record_join(state);
     listed_entries_.clear();
     log_.remove_kept_snapshots();
     table_ = std::make_shared<MemberTable>(get_context(), 0, std::move(state), PartitionPlan{});
@@ -77,6 +80,10 @@ bool AttemptMember::keep_suspended_snapshot() {
   return true;
 }
 
+void AttemptMember::interrupt_steps() {
+  run_and_advance([&] { interrupts_steps_ = true; });
+}
+
 void AttemptMember::unpin_representations() {
   if (!table_ || running_work_count_ > 0) return;
   table_->clear_steppers();
@@ -87,6 +94,11 @@ void AttemptMember::unpin_representations() {
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (phase_ == Phase::kFailed) return;
   record_aborted_work(failure);
+  if (failure.cause() == wire::FAILURE_CAUSE_HANDOVER) {
+    counters_.has_planned_end = true;
+    // The next replay then starts at this step, not at the one before it.
+    if (round_ && round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
+  }
   // The cached runs can be the cause.
   if (is_storage_failure(failure) || is_corruption(failure) ||
       failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
@@ -157,6 +169,12 @@ bool AttemptMember::is_active() const {
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
+bool AttemptMember::needs_draining_nodes() const {
+  const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
+  return phase_ != Phase::kFailed &&
+         (replay_ || std::ranges::any_of(draining_node_ids_, is_awaited));
+}
+
 void AttemptMember::receive_frame(NodeId sender, Frame frame) {
   const FrameKind kind = frame.trailer.kind;
   if (phase_ == Phase::kFailed && kind != FrameKind::kFailure) {
@@ -216,9 +234,15 @@ std::shared_ptr<RoundTable> AttemptMember::get_table() const {
   return table_;
 }
 
+void AttemptMember::record_join(const wire::SearchState& state) {
+  counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
+  counters_.has_planned_end = false;
+}
+
 void AttemptMember::install_join(const wire::Join& join) {
   if (join.state().round() < next_round_) return;
   record_probe("engine.join");
+  record_join(join.state());
   const Slot slot = find_own_slot(join, environment_);
   round_end_time_ = environment_.clock->get_time();
   phase_ = Phase::kReady;
@@ -228,6 +252,9 @@ void AttemptMember::install_join(const wire::Join& join) {
                                            decode_partition_plan(join.partition_plan()));
     return;
   }
+  for (const wire::MemberId& member :
+       join.state().members() | std::views::drop(join.replay().member_count()))
+    draining_node_ids_.push_back(member.node_id());
   replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries));
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
   for (const auto& [driver_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
@@ -239,6 +266,10 @@ void AttemptMember::begin_round() {
   representation_pin_ = context_->prepared->catalog.pin_representations();
   activity_time_ = environment_.clock->get_time();
   if (table_) read_step_cache();
+  // It has run ahead of a step that the other members have not finished.
+  if (table_ && table_->get_state().has_partial_results())
+    counters_.late_expansion_counts[driver_id_] +=
+        get_sum(table_->discard_lookahead(), kExpandedCounter);
   if (table_ && table_->is_single_task_round()) return start_single_task_rounds();
   const std::shared_ptr<RoundTable> table = get_table();
   round_ = std::make_unique<Round>();
@@ -311,6 +342,8 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
     return publish_round_end(summary, elapsed);
   }
 
+  if (replay_->get_plan().has_evacuated_plan() && next_round_ + 1 == kEvacuationRoundCount)
+    return fail_attempt(create_handover_failure(driver_id_));
   if (replay_->get_phase() == ReplayTable::Phase::kFinished) {
     table_ = std::exchange(replay_, nullptr)->take_resumed_table();
   }

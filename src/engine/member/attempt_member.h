@@ -75,6 +75,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Keeps a snapshot from which another attempt resumes as after a handover. Returns false unless
   // this member is between two rounds, and has all ranges. It must then run no further round.
   bool keep_suspended_snapshot();
+  // Makes this member end its current step, and any later one, without starting further tasks of
+  // it. The first step that any member leaves unfinished suspends the attempt.
+  void interrupt_steps();
   // Makes the representations evictable until the next task. Has no effect while a task runs.
   void unpin_representations();
 
@@ -98,6 +101,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
+  // Returns true while the exit of a draining member of the replay would fail this one.
+  [[nodiscard]] bool needs_draining_nodes() const;
   [[nodiscard]] bool is_waiting_for_admission() const { return claim_.is_waiting(); }
   // Returns how long its tasks have been waiting for a compute thread.
   [[nodiscard]] Duration get_thread_wait_time() const {
@@ -128,6 +133,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
     bool has_lacked_memory = false;
+    bool is_interrupted = false;
     std::size_t started_task_count = 0;
     std::size_t finished_task_count = 0;
     RoundPlan lookahead_plan;
@@ -146,6 +152,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Does what phase_ allows. Returns true if the phase has changed.
   bool advance_phase();
   [[nodiscard]] std::shared_ptr<RoundTable> get_table() const;
+  void record_join(const wire::SearchState& state);
   void install_join(const wire::Join& join);
   void begin_round();
   void read_step_cache();
@@ -158,7 +165,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // member_round.cc: the work of kExecuting and kExchanging.
 
   void start_exchange(RoundPlan plan);
-  void hand_over_trace_entries();
+  void hand_over_entries();
   void advance_round();
   void read_frames();
   // Returns true if the node's AdmissionQueue lets this member start a task now.
@@ -193,7 +200,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   AttemptObserver* observer_ = nullptr;
   RepresentationCatalog::Pin representation_pin_;  // While the member takes part in rounds.
   AdmissionClaim claim_;                           // Of JobPhase::kTables.
-  bool must_release_tables_ = false;               // Once its running tasks have ended.
+  bool interrupts_steps_ = false;
+  bool must_release_tables_ = false;  // Once its running tasks have ended.
   std::shared_ptr<const AttemptContext> context_;
   AttemptLinks links_;
 
@@ -204,6 +212,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::shared_ptr<ReplayTable> replay_;
   std::unique_ptr<Round> round_;
 
+  std::vector<NodeId> draining_node_ids_;
   EntryList listed_entries_;  // Until the member starts.
   std::unique_ptr<wire::Join> pending_join_;
   std::uint64_t next_round_ = 0;                        // This member has ended all earlier rounds.

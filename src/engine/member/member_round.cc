@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "engine/member/attempt_member.h"
+#include "engine/replay/evacuation.h"
 
 namespace neroli {
 
@@ -18,24 +20,32 @@ void AttemptMember::start_exchange(RoundPlan plan) {
                                       std::bind_front(&AttemptMember::receive_routed_run, this));
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();
 
-  if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_trace_entries();
+  if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_entries();
 }
 
-// A leaving node is about to take the only copy of its trace entries.
-void AttemptMember::hand_over_trace_entries() {
+// A leaving node is about to take the only copy of these entries.
+void AttemptMember::hand_over_entries() {
   const Slot slot = replay_->get_slot();
   const int member_count = replay_->get_member_count();
   if (std::cmp_less(slot, member_count)) return;
-  const Slot holder = slot % member_count;
+  Slot holder = slot % member_count;
   round_->exchange->send_routed_runs(
       holder,
       round_->log->hand_over_trace_entries(replay_->get_state(), replay_->get_plan(), holder));
+  for (const EntryPointer& entry :
+       list_evacuated_entries(replay_->get_plan(), slot, log_.list_entries())) {
+    record_probe("engine.evacuate_entry");
+    holder = (holder + 1) % member_count;
+    round_->exchange->send_routed_runs(holder, round_->log->copy_entry(entry, holder));
+  }
 }
 
 void AttemptMember::advance_round() {
   if (must_release_tables_) unpin_representations();
   read_frames();
   free_input();
+  if (interrupts_steps_ && table_ && !std::exchange(round_->is_interrupted, true))
+    table_->interrupt_step(round_->plan, round_->started_task_count);
   start_tasks();
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
     send_report();
@@ -150,8 +160,8 @@ std::optional<RoundTask> AttemptMember::take_lookahead_task() {
 
 void AttemptMember::start_lookahead_tasks() {
   const RoundPlan& plan = round_->lookahead_plan;
-  while (!plan.tasks.empty() && running_work_count_ < node_.memory.thread_count &&
-         acquire_tables()) {
+  while (!plan.tasks.empty() && !interrupts_steps_ &&
+         running_work_count_ < node_.memory.thread_count && acquire_tables()) {
     std::optional<RoundTask> task = take_lookahead_task();
     if (!task) return;
     submit_task(plan.input, std::move(*task),

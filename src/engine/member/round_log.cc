@@ -48,7 +48,11 @@ void RoundLog::add_output(Slot destination, std::string routed_runs) {
 }
 
 void RoundLog::publish_entries(const wire::SearchState& state) {
-  if (output_writer_) log_.finish_output(*output_writer_, *plan_.output_header);
+  if (output_writer_) {
+    wire::EntryHeader& header = *plan_.output_header;
+    header.set_history_id(get_entry_history_id(state, header.kind(), header.step()));
+    log_.finish_output(*output_writer_, header);
+  }
   if (plan_.trace_entry)
     log_.save_entry(std::move(*plan_.trace_entry), /*may_defer=*/state.members_size() == 1);
   for (auto& [tag, copy] : received_copies_) {

@@ -22,6 +22,8 @@ class RoundLog {
   // that their receiver has lost.
   [[nodiscard]] std::string hand_over_trace_entries(const wire::SearchState& state,
                                                     const wire::ReplayPlan& plan, Slot destination);
+  // The same for one entry of any kind.
+  [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
 
   void add_output(Slot destination, std::string routed_runs);
   // Returns the copy that the routed runs of `tag` belong to.
@@ -30,8 +32,6 @@ class RoundLog {
   void publish_entries(const wire::SearchState& state);
 
  private:
-  [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
-
   SearchLog& log_;
   const MemoryPlan& memory_;
   Slot slot_;

@@ -393,17 +393,24 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
     handle_discard(origin, call);
     reply({});
   } else if (call.has_query_activity()) {
-    if (const auto member = members_.find(call.query_activity().attempt_id());
-        member != members_.end() && call.query_activity().is_driver_paused())
-      member->second->unpin_representations();
-    wire::ActivityReply answer;
-    answer.set_is_active(is_member_active(call.query_activity().attempt_id()));
-    reply(answer.SerializeAsString());
+    reply(answer_activity_query(call.query_activity()).SerializeAsString());
   } else if (const auto member = members_.find(call.join().attempt_id());
              member != members_.end()) {
     member->second->accept_join(call.join());
     reply({});
   }
+}
+
+wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity& query) {
+  wire::ActivityReply answer;
+  const auto found = members_.find(query.attempt_id());
+  if (found == members_.end()) return answer;
+  const std::shared_ptr<AttemptMember> member = found->second;
+  if (query.is_driver_paused()) member->unpin_representations();
+  if (query.interrupts_steps()) member->interrupt_steps();
+  answer.set_is_active(member->is_active());
+  answer.set_needs_draining_nodes(member->needs_draining_nodes());
+  return answer;
 }
 
 void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
@@ -436,6 +443,8 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (is_disk_excluded) job.log->remove_written_entries();
   // A node that has failed can have taken copies with it.
   job.copy_sender->verify_copies();
+  answer->set_next_epoch(job.counters->next_epoch);
+  answer->set_has_planned_end(job.counters->has_planned_end);
   *answer->mutable_counters() = job.counters->totals;
   *answer->mutable_unreported_counters() = job.counters->unreported;
   const auto send = [=, this, log = job.log.get()] {

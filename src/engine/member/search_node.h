@@ -102,6 +102,7 @@ class SearchNode {
   void handle_relayed_frame(std::string message);
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
+  wire::ActivityReply answer_activity_query(const wire::QueryActivity& query);
   void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void send_listing(const wire::Invite& invite, EntryList entries,
                     const std::shared_ptr<wire::InviteReply>& answer, const Reply& reply);

@@ -59,6 +59,18 @@ IntervalSet decode_intervals(const BoundaryList& boundaries) {
   return intervals;
 }
 
+PartitionMap build_membership_map(const IntervalSet& intervals) {
+  PartitionMap map;
+  for (const KeyWord boundary : encode_intervals(intervals)) {
+    if (boundary > 0) {
+      map.first_prefixes.push_back(boundary);
+      map.owners.push_back(map.owners.back());
+    }
+    map.owners.back() ^= 1;
+  }
+  return map;
+}
+
 BoundaryList IntervalDeltaCoder::encode_next(const IntervalSet& intervals) {
   const BoundaryList older = std::exchange(previous_, encode_intervals(intervals));
   return swap_bytes(toggle_boundaries(older, previous_));

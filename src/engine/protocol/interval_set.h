@@ -5,6 +5,7 @@
 
 #include "engine/protocol/round_summary.h"
 #include "search/keys/prefix_interval.h"
+#include "search/runs/run.h"
 
 namespace neroli {
 
@@ -21,6 +22,9 @@ bool have_overlap(std::span<const PrefixInterval> left, std::span<const PrefixIn
 using BoundaryList = google::protobuf::RepeatedField<std::uint64_t>;
 BoundaryList encode_intervals(const IntervalSet& intervals);
 IntervalSet decode_intervals(const BoundaryList& boundaries);
+
+// Returns the map that gives `intervals` to owner 1, and all other prefixes to owner 0.
+PartitionMap build_membership_map(const IntervalSet& intervals);
 
 // Codes each set of a sequence by the boundaries in which it differs from its predecessor. One
 // object either encodes or decodes a sequence, in order.

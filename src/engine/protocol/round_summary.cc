@@ -122,6 +122,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
   summary.mutable_sealed_slots()->MergeFrom(later.sealed_slots());
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
+  if (later.has_unfinished_intervals())
+    summary.mutable_unfinished_intervals()->MergeFrom(later.unfinished_intervals());
   summary.mutable_samples()->MergeFrom(later.samples());
   summary.set_source_count(summary.source_count() + later.source_count());
   add_selected_keys(summary, get_span(later.selected_keys()), later.goal_delay());
@@ -140,6 +142,20 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());
   summary.set_requests_suspension(summary.requests_suspension() || later.requests_suspension());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
+}
+
+wire::RoundSummary extract_step_results(const wire::RoundSummary& summary) {
+  wire::RoundSummary results;
+  *results.mutable_counters() = summary.counters();
+  *results.mutable_depth_counts() = summary.depth_counts();
+  *results.mutable_component_sums() = summary.component_sums();
+  *results.mutable_selected_keys() = summary.selected_keys();
+  results.set_goal_delay(summary.goal_delay());
+  results.set_unfinished_depth_count(summary.unfinished_depth_count());
+  results.set_uncounted_position_count(summary.uncounted_position_count());
+  results.set_min_pruned_length(summary.min_pruned_length());
+  results.set_work_nanoseconds(summary.work_nanoseconds());
+  return results;
 }
 
 void add_selected_keys(wire::RoundSummary& summary, std::span<const std::uint64_t> keys,

@@ -74,6 +74,9 @@ std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& 
 // Merges the report of later slots into `summary`.
 void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later);
 
+// Returns what the StepTasks of `summary` have found, and all its counters.
+wire::RoundSummary extract_step_results(const wire::RoundSummary& summary);
+
 // Keeps only the selected keys with the least `goal_delay`.
 void add_selected_keys(wire::RoundSummary& summary, std::span<const std::uint64_t> keys,
                        std::uint32_t goal_delay);

@@ -11,6 +11,10 @@
 namespace neroli {
 namespace {
 
+std::uint64_t hash_boundaries(const BoundaryList& boundaries) {
+  return XXH3_64bits(boundaries.data(), boundaries.size() * sizeof(std::uint64_t));
+}
+
 void begin_step_span(wire::SearchState& state, std::uint64_t branch_id) {
   auto& spans = *state.mutable_step_spans();
   const std::string phase = state.phase().SerializeAsString();
@@ -41,14 +45,41 @@ std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step)
   return find_step_span(state, step).history_id();
 }
 
+std::uint64_t get_entry_history_id(const wire::SearchState& state, wire::EntryKind kind,
+                                   std::uint64_t step) {
+  const std::uint64_t history_id = get_history_id(state, step);
+  if (kind != wire::ENTRY_KIND_OUTPUT || !is_continuation(state, step + 1)) return history_id;
+  return history_id ^ hash_boundaries(find_step_span(state, step + 1).continued_intervals());
+}
+
+bool is_continuation(const wire::SearchState& state, std::uint64_t step) {
+  if (state.step_spans().empty()) return false;
+  const wire::StepSpan& span = find_step_span(state, step);
+  return span.first_step() == step && !span.continued_intervals().empty();
+}
+
+IntervalSet list_continued_intervals(const wire::SearchState& state, std::uint64_t step) {
+  if (!is_continuation(state, step)) return {};
+  return decode_intervals(find_step_span(state, step).continued_intervals());
+}
+
 bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& state) {
-  return header.history_id() == get_history_id(state, header.step());
+  return header.history_id() == get_entry_history_id(state, header.kind(), header.step());
 }
 
 // Only a change of the action can change the representation, or a phase that has any runs.
 void record_step(wire::SearchState& state) {
   const auto& spans = state.step_spans();
-  if (spans.empty() || spans.rbegin()->action() != state.action()) begin_step_span(state, 0);
+  if (spans.empty() || spans.rbegin()->action() != state.action() ||
+      (spans.rbegin()->first_step() < state.step() &&
+       !spans.rbegin()->continued_intervals().empty()))
+    begin_step_span(state, 0);
+}
+
+void record_continuation(wire::SearchState& state, const IntervalSet& intervals) {
+  BoundaryList boundaries = encode_intervals(intervals);
+  begin_step_span(state, hash_boundaries(boundaries));
+  *state.mutable_step_spans()->rbegin()->mutable_continued_intervals() = std::move(boundaries);
 }
 
 void branch_history(wire::SearchState& state, std::uint64_t branch_id) {

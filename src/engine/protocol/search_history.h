@@ -3,24 +3,38 @@
 #include <cstdint>
 
 #include "engine/protocol/engine.pb.h"
+#include "engine/protocol/interval_set.h"
 
 // Attempts of one search can run at the same time and choose different representations, so a step
 // number does not identify its runs. The history of a step is the start of its search, and the
-// phase, the action and the representation of every step up to it. Steps with one history ID have
-// interchangeable log entries, and no others do.
+// phase, the action, the representation and the intervals of every step up to it. Steps with one
+// history ID have interchangeable log entries, and no others do.
 namespace neroli {
 
 // Precondition: `state` comes from create_initial_state.
 const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step);
 
-// A step after state.step counts as a continuation of the last span.
+// A step after state.step counts as a part of the last span.
 std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step);
+
+// Returns the ID that an entry of `kind` on `step` has in this history. That of an output entry
+// also depends on the intervals that the step has left unfinished.
+std::uint64_t get_entry_history_id(const wire::SearchState& state, wire::EntryKind kind,
+                                   std::uint64_t step);
+
+// Returns true if `step` continues an interrupted one.
+bool is_continuation(const wire::SearchState& state, std::uint64_t step);
+// Returns the intervals that `step` runs if it is a continuation, and otherwise none.
+IntervalSet list_continued_intervals(const wire::SearchState& state, std::uint64_t step);
 
 // Returns true if a search in `state` may use the entry.
 bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& state);
 
 // Adds state.step to the history.
 void record_step(wire::SearchState& state);
+
+// Adds state.step to the history as a continuation. Precondition: `intervals` is not empty.
+void record_continuation(wire::SearchState& state, const IntervalSet& intervals);
 
 // Gives state.step and all later steps a history that no existing entry has. `branch_id` is unique.
 void branch_history(wire::SearchState& state, std::uint64_t branch_id);

@@ -95,6 +95,10 @@ struct SearchTuning {
   Duration retirement_duration = std::chrono::seconds(60);
   // A change of the driver costs more.
   Duration driver_straggler_timeout = std::chrono::seconds(4);
+  // A step that delays a handover for this long is interrupted.
+  Duration interruption_delay = std::chrono::seconds(2);
+  // Any other work that delays a stopping member for this long is repeated without it.
+  Duration handover_timeout = std::chrono::seconds(20);
   Duration gather_timeout = std::chrono::seconds(3);
   // An attempt ends if no member has run a task or received a round's frame for this long.
   Duration stall_timeout = std::chrono::seconds(10);

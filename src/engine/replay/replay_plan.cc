@@ -114,8 +114,7 @@ class ReplayPlanner {
  private:
   void read_entries(std::uint64_t step) {
     entries_.clear();
-    const std::uint64_t history_id = get_history_id(state_, step);
-    for (ListingReader& reader : readers_) reader.read_step(history_id, step, entries_);
+    for (ListingReader& reader : readers_) reader.read_step(state_, step, entries_);
     std::uint64_t load = 0;
     for (const ListedEntry& entry : entries_) load = std::max(load, entry.header->total_load());
     // The steps without any entry are mostly the first ones, in which the frontier grows.

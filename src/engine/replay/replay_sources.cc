@@ -36,14 +36,15 @@ std::vector<std::vector<ReplaySource>> find_replay_sources(const wire::ReplayPla
         sources[index].push_back({.entry = entry, .snapshot = &snapshot});
     }
     for (const wire::OutputSources& outputs : step.outputs()) {
-      const auto is_source = [&](const wire::EntryHeader& header) {
-        const auto holder = outputs.holders().find(header.slot());
-        return contains_slot(outputs, header.slot()) &&
-               (holder == outputs.holders().end() || holder->second == slot);
-      };
-      if (const auto entry =
-              find_entry({wire::ENTRY_KIND_OUTPUT, step.step(), outputs.attempt_id()}, is_source))
-        sources.at(index + 1).push_back({.entry = entry, .outputs = &outputs});
+      // After an evacuation, a member can hold the entries of several slots.
+      const auto [first, last] =
+          entries_by_key.equal_range({wire::ENTRY_KIND_OUTPUT, step.step(), outputs.attempt_id()});
+      for (const auto& [key, entry] : std::ranges::subrange(first, last)) {
+        const auto holder = outputs.holders().find(entry->header.slot());
+        if (contains_slot(outputs, entry->header.slot()) &&
+            (holder == outputs.holders().end() || holder->second == slot))
+          sources.at(index + 1).push_back({.entry = entry, .outputs = &outputs});
+      }
     }
   }
   return sources;

@@ -233,7 +233,6 @@ void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
   EntryContent content = entry->content;
   std::erase_if(content.blocks,
                 [&](const LogBlock& block) { return contains_slot(sources, block.destination); });
-  if (content.blocks.empty()) return;
   read_content(plan, index,
                {.content = std::move(content),
                 .entry = entry,

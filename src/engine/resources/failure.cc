@@ -26,6 +26,10 @@ wire::Failure create_hung_disk_failure(NodeId node_id) {
                         "the disk does not respond");
 }
 
+wire::Failure create_handover_failure(NodeId driver_id) {
+  return create_failure(wire::FAILURE_CAUSE_HANDOVER, driver_id, driver_id, "a member is stopping");
+}
+
 std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work) {
   try {
     work();

@@ -14,6 +14,7 @@ wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeI
                              const std::string& detail);
 wire::Failure create_link_failure(NodeId reporter_id, NodeId suspect_id, PeerFailure cause);
 wire::Failure create_hung_disk_failure(NodeId node_id);
+wire::Failure create_handover_failure(NodeId driver_id);
 
 // Runs `work`, and converts its errors of base/errors.h, except InputError, to this node's failure.
 std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work);

@@ -88,6 +88,8 @@ struct JobCounters {
   SumList pending;     // Not yet in any report.
   SumList totals;      // The whole job's, at the last round that this node completed.
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
+  std::uint64_t next_epoch = 0;  // This and the next field are those of InviteReply.
+  bool has_planned_end = false;
   SpeedEstimate speed;
   std::shared_ptr<ThreadWaitTime> thread_wait_time = std::make_shared<ThreadWaitTime>();
   Duration reported_wait_time{};  // Its wait_time at the last report.

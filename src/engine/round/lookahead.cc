@@ -26,7 +26,7 @@ std::vector<PrefixInterval> Lookahead::list_intervals() const {
 std::vector<CompletionTask> Lookahead::create_completion_tasks(const RunTable& runs) && {
   if (tasks_.empty()) return {};
   // The expanded positions take the older role, in which they only reject candidates.
-  const auto add_older_runs = [](const RunList& expanded_runs, RunTable& table) {
+  const auto add_older_runs = [](const RunList& expanded_runs, auto& table) {
     table[kOlderRole].insert(table[kOlderRole].end(), expanded_runs.begin(), expanded_runs.end());
   };
   RunTable input;

@@ -11,6 +11,8 @@
 #include "engine/balance/range_offers.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/protocol/search_history.h"
+#include "engine/round/step_interruption.h"
 
 namespace neroli {
 namespace {
@@ -104,6 +106,12 @@ std::uint64_t MemberTable::get_task_key_count() const {
   return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_key(), node.tuning);
 }
 
+// Unlike a step's output, that of a task that only passes runs on is no larger than its input.
+std::uint64_t MemberTable::get_transfer_key_count() const {
+  return context_->node.memory.task_buffer_bytes / (2 * sizeof(KeyWord)) /
+         context_->space->get_key_word_count();
+}
+
 // A key's worth of packed matrices takes longer than a key of the other representations. In a thin
 // depth, each matrix has few keys, and its visit takes most of the time.
 std::uint64_t MemberTable::get_min_task_key_count() const {
@@ -181,7 +189,7 @@ RoundPlan MemberTable::plan_round() {
   report_.Clear();
   load_ = 0;
   if (state_.suspension() == wire::SUSPENSION_BARRIER) return plan;
-  const RunTable runs = std::exchange(runs_, {});
+  RunTable runs = std::exchange(runs_, {});
   plan_entries(plan, runs);
   plan_bound_tasks(plan);
   // The last step of a phase can have looked ahead.
@@ -198,7 +206,7 @@ RoundPlan MemberTable::plan_round() {
     plan_step(plan, runs, intervals);
     plan.has_watermarks = has_watermarks();
     // The round's time says nothing about the speed.
-    if (may_build_bound() || state_.has_seeds()) load_ = 0;
+    if (may_build_bound() || state_.has_seeds() || state_.has_partial_results()) load_ = 0;
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
     add_goal_digests(runs, report_);
     plan_migration(plan, runs[kGoalRole], kCandidateRole,
@@ -247,7 +255,7 @@ bool MemberTable::is_choice_due() const {
               count_phase_positions(state_)));
 }
 
-void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
+void MemberTable::plan_step(RoundPlan& plan, RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
   if (slot_ == 0 && is_choice_due()) {
     plan.tasks.emplace_back(
@@ -260,17 +268,13 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
     plan.tasks.emplace_back(BalanceTask{balancer_, partition_plan_});
   add_goal_digests(runs, report_);
 
-  const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
-  for (const RunRole role : kRunRoles) {
-    if (const std::optional<RunRole> next_role = get_next_role(role)) {
-      plan_migration(plan, runs[role], *next_role, lost_intervals);
-    }
-  }
+  pass_runs_on(plan, runs, subtract_intervals(intervals, kept_intervals_));
   load_ = compute_load(weight_runs(runs));
   const StepResults results = take_finished_results();
   route_results(plan, results);
   if (cuts_step()) plan_cut(plan, runs, results);
-  const IntervalSet open_intervals = subtract_intervals(intervals, results.intervals);
+  const IntervalSet open_intervals =
+      subtract_intervals(plan_step_intervals(plan, runs, intervals), results.intervals);
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
@@ -307,6 +311,46 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   }
 }
 
+void MemberTable::pass_runs_on(RoundPlan& plan, RunTable& runs, const IntervalSet& lost_intervals) {
+  if (!is_continuation(state_, state_.step())) {
+    for (const RunRole role : kRunRoles) {
+      if (const std::optional<RunRole> next_role = get_next_role(role))
+        plan_migration(plan, runs[role], *next_role, lost_intervals);
+    }
+    return;
+  }
+  record_probe(state_.is_replay() ? "engine.replay_continuation" : "engine.continue_step");
+  plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
+  const RunTable earlier_output = restore_retained_runs(runs);
+  for (const RunRole role : kStepInputRoles) {
+    for (const auto& run : earlier_output[role])
+      add_digest(*report_.mutable_read_digests(), swap_retention(role), run->get_digest());
+    plan_migration(plan, earlier_output[role], role, lost_intervals, get_transfer_key_count());
+  }
+}
+
+// A task would accept its successors in a finished interval, where it has no depths to compare.
+IntervalSet MemberTable::plan_step_intervals(RoundPlan& plan, const RunTable& runs,
+                                             IntervalSet intervals) const {
+  if (is_continuation(state_, state_.step()))
+    intervals = intersect_intervals(intervals, list_continued_intervals(state_, state_.step()));
+  if (!is_continuation(state_, state_.step() + 1)) return intervals;
+  record_probe("engine.replay_interrupted_step");
+  const IntervalSet unfinished_intervals =
+      intersect_intervals(intervals, list_continued_intervals(state_, state_.step() + 1));
+  add_retention_tasks(runs, unfinished_intervals, get_transfer_key_count(), plan.tasks);
+  return subtract_intervals(intervals, unfinished_intervals);
+}
+
+void MemberTable::interrupt_step(RoundPlan& plan, std::size_t first_index) {
+  for (const PrefixInterval& interval :
+       replace_step_tasks(first_index, get_transfer_key_count(), plan.tasks)) {
+    report_.mutable_unfinished_intervals()->add_firsts(interval.first);
+    report_.mutable_unfinished_intervals()->add_lasts(interval.last);
+    load_ = 0;  // The round's time says nothing about the speed.
+  }
+}
+
 StepResults MemberTable::take_finished_results() {
   if (auto lookahead = std::exchange(sealed_lookahead_, std::nullopt))
     return std::move(lookahead->get_results());
@@ -319,7 +363,7 @@ StepResults MemberTable::take_finished_results() {
 
 bool MemberTable::cuts_step() const {
   return state_.action() == wire::ROUND_ACTION_STEP && has_matrices() &&
-         state_.members_size() > 1 && !state_.is_replay() &&
+         state_.members_size() > 1 && !state_.is_replay() && !state_.has_partial_results() &&
          !is_step_cached(state_, state_.step()) &&
          get_frontier_size(state_) / partition_plan_.input_width >=
              context_->node.tuning.min_cut_key_count;
@@ -343,11 +387,8 @@ void MemberTable::route_results(RoundPlan& plan, const StepResults& results) {
   admitted_runs_ = results.output[kPreviousRole];
   const IntervalSet foreign_intervals =
       subtract_intervals(IntervalSet(1), list_owned_intervals(*partition_plan_.output_map, slot_));
-  // Unlike a step's output, that of these tasks is no larger than their input.
-  const std::uint64_t key_count = context_->node.memory.task_buffer_bytes / (2 * sizeof(KeyWord)) /
-                                  context_->space->get_key_word_count();
   for (const RunRole role : kRunRoles)
-    plan_migration(plan, results.output[role], role, foreign_intervals, key_count);
+    plan_migration(plan, results.output[role], role, foreign_intervals, get_transfer_key_count());
 }
 
 void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
@@ -454,7 +495,8 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
   const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&
                             state_.action() != wire::ROUND_ACTION_START_AT_GOALS &&
-                            state_.suspension() != wire::SUSPENSION_BARRIER;
+                            state_.suspension() != wire::SUSPENSION_BARRIER &&
+                            !state_.has_partial_results();
   if (has_forecast && !is_alone && get_table_load() == 0) add_offers();
 }
 
@@ -497,7 +539,7 @@ void MemberTable::add_offers() {
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
   const TableIdentity earlier_tables = identify_tables();
-  if (balancer_) balancer_->add_summary(state_.depth(), summary);
+  if (balancer_ && !state_.has_partial_results()) balancer_->add_summary(state_.depth(), summary);
   advance_state(state_, summary, partition_plan_.output_width, *context_);
   if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
   release_replaced_tables(earlier_tables);

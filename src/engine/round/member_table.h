@@ -47,6 +47,8 @@ class MemberTable final : public RoundTable {
   void set_cached_results(StepResults results) { cached_results_ = std::move(results); }
 
   RoundPlan plan_round() override;
+  // Ends the step of `plan` without its StepTasks from `first_index` on; see step_interruption.h.
+  void interrupt_step(RoundPlan& plan, std::size_t first_index);
   void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
   // Adds the member's speed and its offers. Single-task rounds omit it.
@@ -85,6 +87,7 @@ class MemberTable final : public RoundTable {
   // Precondition: `plan` has no tasks, so that these get all threads.
   void plan_bound_tasks(RoundPlan& plan) const;
   [[nodiscard]] std::uint64_t get_task_key_count() const;
+  [[nodiscard]] std::uint64_t get_transfer_key_count() const;
   [[nodiscard]] std::uint64_t get_min_task_key_count() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
   // Returns the number of machines that the search can spread to.
@@ -93,8 +96,13 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool is_choice_due() const;
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
-  void plan_step(RoundPlan& plan, const RunTable& runs,
-                 const std::vector<PrefixInterval>& intervals);
+  void plan_step(RoundPlan& plan, RunTable& runs, const std::vector<PrefixInterval>& intervals);
+  // Passes on the runs that outlive the step. In a continuation, `runs` then become its input.
+  void pass_runs_on(RoundPlan& plan, RunTable& runs, const IntervalSet& lost_intervals);
+  // Returns the part of `intervals` that the step's tasks run. A replayed step retains the input
+  // that the original one has retained.
+  IntervalSet plan_step_intervals(RoundPlan& plan, const RunTable& runs,
+                                  IntervalSet intervals) const;
   // Returns the results that the step has from an earlier attempt, or from a sealed lookahead.
   StepResults take_finished_results();
   // Returns true if the step frees the input of its finished tasks, although others can fail.

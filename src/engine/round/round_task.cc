@@ -107,7 +107,7 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
     report_unit_work(*input.unit_prefixes, output.prefix_work, summary);
   count_neighbors(*input.context->space, output.sample_keys, counters);
   if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
-  for (const RunRole role : kRunRoles) {
+  for (const RunRole role : kStepOutputRoles) {
     add_digest(*summary.mutable_read_digests(), role, output.read_digests[role]);
     write_runs(std::move(output.runs[role]), role, input, result);
   }
@@ -206,6 +206,27 @@ void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result)
 void run_task(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
   record_probe("engine.migrate_runs");
   route_to_owners(input, task.runs, task.role, result);
+}
+
+void run_task(const RoundInput& input, RetentionTask& task, TaskResult& result) {
+  RunList retained_runs;
+  for (const auto& run : std::exchange(task.runs, {})) {
+    if (const std::optional<Slot> owner = find_sole_owner(*run->get_index(), *task.membership)) {
+      if (owner == 1) retained_runs.push_back(run);
+      continue;
+    }
+    record_probe("engine.split_retained_run");
+    for (OwnedRun& part :
+         input.get_representation().split_run(*run->load_run(), *task.membership)) {
+      if (part.owner == 1) retained_runs.push_back(store_run(std::move(part.run), input, result));
+    }
+  }
+  const RunRole retained_role = swap_retention(task.role);
+  for (const auto& run : retained_runs) {
+    add_digest(*result.summary.mutable_read_digests(), task.role, run->get_digest());
+    add_digest(*result.summary.mutable_written_digests(), retained_role, run->get_digest());
+  }
+  route_to_owners(input, retained_runs, retained_role, result);
 }
 
 void run_task(const RoundInput& input, const SelectionTask& task, TaskResult& result) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -72,11 +73,14 @@ struct TaskResult {
   std::vector<std::pair<RoutedRunTag, RunTable>> transferred_runs;  // Instead of local_runs.
 };
 
+// A RunTable without the retained roles, which would double the size of a RoundTask.
+using StepRuns = std::array<RunList, kStepOutputRoles.size()>;
+
 // Completes and expands the depth inside `intervals`.
 struct StepTask {
   std::vector<PrefixInterval> intervals;
   // The runs that have a chunk between the intervals' ends. The last task to read one frees it.
-  RunTable runs;
+  StepRuns runs;
   // The candidate runs that many tasks read, or may read. Lists per task would grow quadratically.
   std::shared_ptr<const RunList> shared_candidates = nullptr;
 };
@@ -85,6 +89,12 @@ struct CompletionTask {
   StepTask step;
   // Not inline: it would quintuple the size of a RoundTask, and a round has thousands.
   std::shared_ptr<TaskResult> lookahead;
+};
+// Passes the keys of `runs` that `membership` gives to owner 1 on, in the retained role of `role`.
+struct RetentionTask {
+  RunRole role = kOlderRole;
+  RunList runs;
+  std::shared_ptr<const PartitionMap> membership;
 };
 // Reports the key with the smallest Position of a run in kOlderRole.
 struct SelectionTask {
@@ -148,9 +158,10 @@ struct PlanTask {
   std::shared_ptr<const wire::SearchState> state;
   std::shared_ptr<SharedWork> work;
 };
-using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask,
-                               CompletionTask, MigrationTask, SelectionTask, TransferTask,
-                               TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
+using RoundTask =
+    std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask, CompletionTask,
+                 MigrationTask, RetentionTask, SelectionTask, TransferTask, TableLoadTask,
+                 PreparationTask, SourceTask, BoundTask, PlanTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

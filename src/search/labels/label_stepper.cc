@@ -257,7 +257,7 @@ class BucketProcessor {
     flush_labels(remote_candidates_, kCandidateRole);
     flush_labels(retirer_.get_goal_labels(), kGoalRole);
     if (task.undrained_bytes <= task.input.output_byte_limit) return;
-    for (const RunRole role : kRunRoles) task.input.drain_runs(role, task.output.runs[role]);
+    for (const RunRole role : kStepOutputRoles) task.input.drain_runs(role, task.output.runs[role]);
     task.undrained_bytes = 0;
   }
 

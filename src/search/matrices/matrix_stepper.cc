@@ -351,7 +351,7 @@ class MatrixStepper final : public DepthStepper {
 
   static void drain_excess_output(Task& task) {
     if (task.undrained_bytes <= task.input.output_byte_limit) return;
-    for (const RunRole role : kRunRoles) task.input.drain_runs(role, task.output.runs[role]);
+    for (const RunRole role : kStepOutputRoles) task.input.drain_runs(role, task.output.runs[role]);
     task.undrained_bytes = 0;
   }
 

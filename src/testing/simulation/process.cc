@@ -60,7 +60,9 @@ class Process::ThreadPool final : public Executor {
       queue_.pop_front();
       SimulationContext& context = process_.context_;
       const std::uint32_t factor = process_.slowdown_factor_;
-      const Duration duration = context.options.work_duration.draw_sample(context.random) * factor;
+      const Duration duration =
+          context.options.work_duration.draw_sample(context.random) * factor *
+          (this == process_.environment_.compute_executor ? process_.compute_slowdown_factor_ : 1);
       const Duration effect_delay = context.random.draw_duration({}, duration);
       const Duration remainder = duration - effect_delay;
       process_.schedule_work_task(effect_delay, factor, [this, item, remainder, factor] {

@@ -56,6 +56,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   void block_executor(ExecutorKind kind, Duration duration);
   void jump_clock(Duration offset);
   void set_slowdown_factor(std::uint32_t factor);
+  void set_compute_slowdown_factor(std::uint32_t factor) { compute_slowdown_factor_ = factor; }
   [[nodiscard]] std::uint32_t get_slowdown_factor() const { return slowdown_factor_; }
 
   // Runs `callback` now, or in order once the event thread is free and not paused.
@@ -117,6 +118,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   Duration monotonic_offset_;
   Duration wall_offset_{};
   std::uint32_t slowdown_factor_ = 1;
+  std::uint32_t compute_slowdown_factor_ = 1;
   Duration busy_end_time_{};  // Of the event thread.
   bool has_deferred_wakeup_ = false;
   bool is_paused_ = false;

@@ -79,6 +79,10 @@ class Simulator {
   // Multiplies the duration of the node's work and the latency of its messages by `factor`.
   // A lower `factor` also shortens the work in progress.
   void slow_down_node(NodeId node_id, std::uint32_t factor);
+  // Multiplies only the duration of the work that its compute threads start from now on.
+  void slow_down_compute(NodeId node_id, std::uint32_t factor) {
+    if (is_running(node_id)) get_process(node_id).set_compute_slowdown_factor(factor);
+  }
   // Keeps one of the node's executors from starting work for `duration`.
   void block_executor(NodeId node_id, ExecutorKind kind, Duration duration) {
     get_process(node_id).block_executor(kind, duration);

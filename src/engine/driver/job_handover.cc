@@ -1,0 +1,137 @@
+// How a JobDriver ends an attempt for a node that leaves, within a time that does not depend on the
+// duration of a step.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/algorithm/search_state.h"
+#include "engine/driver/job_driver.h"
+#include "runtime/configuration.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kReleaseRetryDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void JobDriver::request_handover() {
+  if (!attempt_) return;
+  attempt_->directives.set_requests_suspension(true);
+  if (!attempt_->interruption_timer) schedule_interruption(tuning_.interruption_delay);
+}
+
+// The call is repeated, because it can be lost, and a member can join later.
+void JobDriver::schedule_interruption(Duration delay) {
+  const auto interrupt_members = [this] {
+    wire::SearchCall call = create_activity_query();
+    call.mutable_query_activity()->set_interrupts_steps(true);
+    node_.call_nodes(call, list_member_node_ids(state_),
+                     bind_to_attempt([this](const GatherReplies& /*replies*/) {
+                       schedule_interruption(tuning_.interruption_delay);
+                     }));
+  };
+  attempt_->interruption_timer =
+      environment_.clock->start_timer(delay, bind_to_attempt(interrupt_members));
+}
+
+wire::SearchCall JobDriver::create_activity_query() const {
+  wire::SearchCall call;
+  call.set_job_id(request_.job_id);
+  call.mutable_query_activity()->set_attempt_id(attempt_->id);
+  return call;
+}
+
+void JobDriver::release_draining_nodes() {
+  const auto handle_replies = [this](const GatherReplies& replies) {
+    const auto needs_draining_nodes = [](const auto& entry) {
+      wire::ActivityReply reply;
+      return reply.ParseFromString(entry.second.payload) && reply.needs_draining_nodes();
+    };
+    if (std::ranges::any_of(replies, needs_draining_nodes)) {
+      attempt_->release_timer = environment_.clock->start_timer(
+          kReleaseRetryDelay, bind_to_attempt([this] { release_draining_nodes(); }));
+      return;
+    }
+    attempt_->may_need_draining_nodes = false;
+    leaving_ids_.clear();
+    update_claim();
+    park_search();
+  };
+  node_.call_nodes(create_activity_query(), attempt_->replay_member_ids,
+                   bind_to_attempt(handle_replies));
+}
+
+bool JobDriver::suspend_alone() {
+  if (attempt_->has_failed || !attempt_->member->keep_suspended_snapshot()) return false;
+  record_probe("engine.suspend_alone");
+  state_.set_suspension(wire::SUSPENSION_COMPLETE);
+  schedule_recovery({});
+  return true;
+}
+
+// A replay, a trace, a long task and a round other than a step cannot be interrupted.
+void JobDriver::enforce_handover_timeout() {
+  const TimePoint now = environment_.clock->get_time();
+  attempt_->leave_time = attempt_->leave_time.value_or(now);
+  // A sole member keeps no snapshot in memory, so it would repeat more than one round.
+  const Duration timeout = (state_.members_size() > 1 ? 1 : 2) * tuning_.handover_timeout;
+  if (attempt_->has_failed || now - *attempt_->leave_time < timeout) return;
+  record_probe("engine.handover_timeout");
+  spdlog::info("job {}: ending the attempt at depth {} for a stopping node", request_.job_id,
+               state_.depth());
+  attempt_->member->fail_attempt(create_handover_failure(environment_.node_id));
+  // The member of an ended search can have failed unnoticed.
+  if (!attempt_->has_failed) schedule_recovery({});
+}
+
+bool JobDriver::handle_leave(NodeId node_id) {
+  const bool is_own_stop = node_id == environment_.node_id;
+  if (is_parked_ && is_own_stop && !request_.claim->is_waiting()) {
+    must_save_search_ = true;
+    leaving_ids_.insert(node_id);
+    request_.claim->request_grant({JobPhase::kHandover, claimed_bytes_},
+                                  [weak_self = weak_from_this()] {
+                                    if (const auto self = weak_self.lock()) self->unpark_search();
+                                  });
+  }
+  if (!attempt_ || is_every_node_leaving_) return is_own_stop && must_save_search_;
+  const bool has_members = attempt_->stall_detector != nullptr;
+  const bool is_in_rounds = has_members && !attempt_->is_replaying;
+  // A search that has never asked for a share is cheap to repeat.
+  const bool is_small = !has_used_share() && !share_.has_demand();
+  must_save_search_ |= is_own_stop && !is_small && is_in_rounds && state_.width() <= 1 &&
+                       tuning_.solo_snapshot_interval != Duration::max();
+  leaving_ids_.insert(node_id);
+  const auto can_drive_on = [this](NodeId other_id) {
+    return environment_.configuration->contains(other_id) && !leaving_ids_.contains(other_id);
+  };
+  if (!(is_own_stop && must_save_search_) &&
+      std::ranges::none_of(list_reachable_nodes(), can_drive_on))
+    return false;
+  if (has_members && !attempt_->may_need_draining_nodes) {
+    const bool is_member = std::ranges::count(list_member_node_ids(state_), node_id) > 0 ||
+                           attempt_->selector->has_added_member(node_id);
+    if ((is_small && is_own_stop && is_in_rounds) || !is_member) {
+      if (is_member) record_probe("engine.abandon_small_search");
+      leaving_ids_.erase(node_id);
+      // The node can have accepted an invitation before it began to stop.
+      return !is_member && attempt_->selector->has_pending_invitation();
+    }
+    if (is_in_rounds) request_handover();
+    if (is_in_rounds || attempt_->has_replayed_steps) enforce_handover_timeout();
+  }
+  // A handover does not wait for a share.
+  if (attempt_->may_need_draining_nodes) return true;
+  if (const auto action = std::exchange(attempt_->continue_on_share, nullptr);
+      action && !attempt_->has_failed) {
+    waiting_reason_.clear();
+    if (!suspend_alone()) action();
+  }
+  return waiting_reason_.empty();
+}
+
+}  // namespace neroli

@@ -1,0 +1,168 @@
+#include "tests/simulation/stop_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <map>
+#include <stdexcept>
+
+#include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/aimed_faults.h"
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+enum class SearchKind : std::uint8_t {
+  kPositions,
+  kConversion,
+  kMatrices,
+  kBounded,
+  kLabels,
+  kWeighted
+};
+constexpr std::uint64_t kSearchKindCount = 6;
+constexpr std::uint64_t kSeedsPerPuzzle = 16;
+
+SearchKind get_search_kind(std::uint64_t seed) {
+  return static_cast<SearchKind>(seed / kSeedsPerPuzzle % kSearchKindCount);
+}
+
+const AimedPuzzle& get_stop_puzzle(std::uint64_t seed) {
+  const SearchKind kind = get_search_kind(seed);
+  if (kind != SearchKind::kLabels && kind != SearchKind::kWeighted) return get_aimed_puzzle(seed);
+  static std::map<std::uint64_t, AimedPuzzle> puzzles;
+  const auto [entry, is_new] = puzzles.try_emplace(seed / kSeedsPerPuzzle);
+  AimedPuzzle& aimed = entry->second;
+  if (!is_new) return aimed;
+  aimed.puzzle = kind == SearchKind::kLabels ? generate_random_lot(entry->first)
+                                             : generate_weighted_puzzle(entry->first);
+  aimed.solved = solve_puzzle("stopped", aimed.puzzle);
+  return aimed;
+}
+
+void apply_search_kind(SearchKind kind, const Puzzle& puzzle, Random& random, SearchTuning& tuning,
+                       JobOptions& options) {
+  if (kind != SearchKind::kConversion) tuning.conversion_depth.reset();
+  options.representation = RepresentationKind::kAuto;
+  if (kind == SearchKind::kPositions) options.representation = RepresentationKind::kPositions;
+  if (kind == SearchKind::kMatrices) options.representation = RepresentationKind::kMatrices;
+  if (kind == SearchKind::kLabels) options.representation = RepresentationKind::kLabels;
+  if (kind != SearchKind::kBounded || puzzle.goals.empty()) return;
+  draw_bounded_tuning(random, tuning);
+  options = {.solution_only = true};
+  if (random.draw_boolean(0.5)) options.method = SearchMethod::kBounded;
+}
+
+class StopSequence {
+ public:
+  StopSequence(LargeJob& job, Random& random, bool has_crashes)
+      : job_(job), random_(random), has_crashes_(has_crashes) {}
+
+  // Throws std::runtime_error if the machine has not stopped after 60 s.
+  void stop_machine() {
+    // A stop waits for a replay only if it comes soon after a crash.
+    if (has_crashes_ && random_.draw_boolean(0.3)) {
+      crash_machine(std::nullopt);
+      wait_for_probe("engine.start_replay");
+    }
+    const NodeId node_id = draw_node_id();
+    spdlog::info("SIGTERM: node_id={}", node_id);
+    const auto has_stopped = std::make_shared<bool>(false);
+    const Duration deadline = simulator_.get_time() + 60s;
+    job_.cluster.hand_over_searches(node_id, [&simulator = simulator_, has_stopped, node_id] {
+      simulator.schedule_action({}, [&simulator, has_stopped, node_id] {
+        simulator.crash_node(node_id);
+        *has_stopped = true;
+      });
+    });
+    if (has_crashes_ && random_.draw_boolean(0.6)) {
+      wait_for_probe(
+          random_.draw_element(std::array{"engine.interrupt_step", "engine.continue_step",
+                                          "engine.finish_continuation", "engine.evacuate_entry"}));
+      crash_machine(node_id);
+    }
+    if (!simulator_.run_until([&] { return *has_stopped; }, deadline - simulator_.get_time()))
+      throw std::runtime_error(fmt::format("node {} has not stopped after 60 s", node_id));
+    if (simulator_.get_node_count() > 2 && random_.draw_boolean(0.5))
+      simulator_.get_disk(node_id).restore_snapshot({});
+    simulator_.start_node(node_id);
+    if (node_id < job_.cluster.get_node_count())
+      simulator_.run_until([&] { return job_.cluster.is_healthy(node_id); }, 60s);
+    run_events(4096);
+  }
+
+ private:
+  NodeId draw_node_id() { return random_.draw_integer(0, simulator_.get_node_count() - 1); }
+
+  void run_events(std::uint64_t max_count) {
+    const std::uint64_t end_count =
+        simulator_.get_event_count() + draw_log_uniform(random_, 1, max_count) - 1;
+    simulator_.run_until([&] { return simulator_.get_event_count() >= end_count; }, 2s);
+  }
+
+  void wait_for_probe(const std::string& name) {
+    const std::uint64_t end_count = get_probe_counts()[name] + draw_log_uniform(random_, 1, 4);
+    simulator_.run_until([&] { return get_probe_counts()[name] >= end_count; }, 3s);
+    run_events(256);
+  }
+
+  void crash_machine(std::optional<NodeId> stopping_id) {
+    const NodeId node_id = draw_node_id();
+    if (node_id == stopping_id) return;
+    spdlog::info("CRASH: node_id={}", node_id);
+    simulator_.crash_node(node_id);
+    if (random_.draw_boolean(0.7)) simulator_.get_disk(node_id).restore_snapshot({});
+    simulator_.start_node(node_id);
+  }
+
+  LargeJob& job_;
+  Random& random_;
+  bool has_crashes_;
+  Simulator& simulator_ = job_.cluster.simulator;
+};
+
+}  // namespace
+
+RepresentationCheck check_planned_stops(std::uint64_t seed) {
+  const AimedPuzzle& aimed = get_stop_puzzle(seed);
+  const PuzzleResult& result = aimed.solved.result;
+  const bool has_crashes = seed % 2 == 1;
+  Random random(~seed);
+  Scenario scenario = draw_aimed_scenario(random, result);
+  JobOptions options = draw_aimed_options(random, aimed);
+  apply_search_kind(get_search_kind(seed), aimed.puzzle, random, scenario.tuning, options);
+  scenario.tuning.interruption_delay = draw_log_uniform(random, 1ms, 100ms);
+  if (random.draw_boolean(0.4))
+    scenario.tuning.handover_timeout = draw_log_uniform(random, 10ms, 1s);
+  const std::uint64_t mismatch_count = get_probe_counts()["engine.digest_mismatch"];
+  const std::uint64_t abandoned_count = get_probe_counts()["engine.abandon_small_search"];
+  try {
+    LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
+    job.submit_job(0, options);
+    job.wait_for_job(
+        0, [depth = random.draw_integer(0, result.depth_histogram.size())](const Job& running) {
+          return running.has_ended() ||
+                 (running.progress && (running.progress->lower_bound > depth ||
+                                       running.progress->depth_histogram.size() > depth));
+        });
+    StopSequence stops(job, random, has_crashes);
+    for (std::uint64_t count = random.draw_integer(1, 8); count > 0; --count) stops.stop_machine();
+    const Job ended = job.wait_for_end(0);
+    if (!ended.outcome)
+      return {ended.error.starts_with("representation=labels allows") ? "" : ended.error, ""};
+    std::string difference = compare_aimed_outcome(*ended.outcome, aimed, options);
+    if (get_probe_counts()["engine.digest_mismatch"] != mismatch_count)
+      difference += "a digest differs";
+    // Without a majority, a driver can forget the workers.
+    if (!has_crashes && job.cluster.get_node_count() != 2 &&
+        get_probe_counts()["engine.abandon_small_search"] == abandoned_count &&
+        ended.outcome->statistics.recoveries > 0)
+      difference += "a stop has counted as a recovery";
+    return {"", difference};
+  } catch (const std::runtime_error& error) {
+    return {error.what(), ""};
+  }
+}
+
+}  // namespace neroli::simulation
