@@ -100,6 +100,14 @@ CONFIGURATIONS = {
         "MAX_RESTART_COUNT=1 OMIT_UNMARKING",
         "MAX_RESTART_COUNT=1 OMIT_STORE_NUMBERS",
     ],
+    "deletion": [
+        "",
+        "OMIT_SOLUTION_TOMBSTONE",
+        "OMIT_REFUSAL_OF_INVITATIONS",
+        "OMIT_ERASURE_AT_LOAD",
+        "OMIT_FILE_REMOVAL_BEFORE_HEALTH",
+        "OMIT_DIGEST_MAJORITY",
+    ],
     "seed_snapshot": ["", "OMIT_SEPARATE_ROLE", "OMIT_OLDER_DEPTH", "OMIT_FILTER_OF_PARTIAL_RUNS"],
     "interrupted_step": [
         "",
