@@ -75,6 +75,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Deleted"}
         "413": {$ref: "#/components/responses/Error"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -144,6 +145,31 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Retry"}
+    delete:
+      summary: Erase a job from every node and worker
+      description: Repeat the request until both lists are empty. After 503, the job may be deleted.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200":
+          description: The job is deleted for good.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, state, unconfirmed_nodes, unconfirmed_workers]
+                properties:
+                  id: {type: string}
+                  state: {type: string, enum: [deleted]}
+                  unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedIds"}
+                  unconfirmed_workers: {$ref: "#/components/schemas/UnconfirmedIds"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/jobs/{id}/cancel:
     post:
@@ -157,6 +183,7 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/jobs/{id}/puzzle:
     get:
@@ -172,6 +199,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/jobs/{id}/{image}.svg:
     get:
@@ -193,6 +221,7 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
+        "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/batch/submit:
     post:
@@ -239,6 +268,44 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/JobIds"}
       responses:
         "200": {$ref: "#/components/responses/Batch"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/batch/delete:
+    post:
+      summary: Erase up to 1,000 jobs
+      description: Without IDs, the two lists of the reply cover all jobs that were deleted before.
+      requestBody: {$ref: "#/components/requestBodies/JobIds"}
+      responses:
+        "200":
+          description: One entry per ID, in order. Each has `job` or `error`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [entries, unconfirmed_nodes, unconfirmed_workers]
+                properties:
+                  unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedIds"}
+                  unconfirmed_workers: {$ref: "#/components/schemas/UnconfirmedIds"}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [status]
+                      properties:
+                        status: {type: integer}
+                        job:
+                          type: object
+                          additionalProperties: false
+                          required: [id, state]
+                          properties:
+                            id: {type: string}
+                            state: {type: string, enum: [deleted]}
+                        error: {$ref: "#/components/schemas/Error"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
@@ -310,7 +377,7 @@ paths:
       description: >-
         The body is at most 1,000 MiB, or 4 MiB without `Content-Length`. Importing a record twice
         changes nothing, no complete job changes, and new jobs reuse no imported result. If a
-        record is invalid, contradicts a stored job, or has the result of a job that is
+        record is invalid, contradicts or deletes a stored job, or has the result of a job that is
         unfinished, or that has failed or is cancelled while a node is not ready, the status is 400
         and none is imported.
       requestBody:
@@ -334,6 +401,10 @@ paths:
                 required: [imported_count]
                 properties:
                   imported_count: {type: integer, format: int64}
+                  deleted_count:
+                    type: integer
+                    format: int64
+                    description: The jobs that stay deleted, if any. `imported_count` omits them.
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
@@ -589,6 +660,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorReply"}
+    Deleted:
+      description: The job is deleted.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorReply"}
     Retry:
       description: The outcome is not known. Retry, on this node or another.
       headers:
@@ -599,6 +675,10 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorReply"}
   schemas:
+    UnconfirmedIds:
+      description: The IDs of the machines whose files may still hold the deleted jobs.
+      type: array
+      items: {type: integer, format: int64}
     Metric: {type: string, enum: [step, slide, piece, push]}
     Histogram: {type: array, items: {type: integer, format: int64}}
     Records:
@@ -619,7 +699,7 @@ components:
         code:
           type: string
           enum: [invalid_request, invalid_puzzle, unauthorized, forbidden, not_found, method_not_allowed,
-                 no_result, too_large, wrong_cluster, queue_full, unavailable,
+                 no_result, deleted, too_large, wrong_cluster, queue_full, unavailable,
                  insufficient_memory, internal]
         message: {type: string}
         required_memory_bytes: {type: integer, format: int64, description: The memory that the node could not free. A smaller request can succeed.}

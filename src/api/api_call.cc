@@ -8,7 +8,7 @@ namespace neroli {
 ApiError convert_service_error(const ServiceError& error) {
   // Indexed by ServiceErrorCode.
   constexpr std::array kCodes{ErrorCode::kInvalidRequest, ErrorCode::kNotFound,
-                              ErrorCode::kQueueFull, ErrorCode::kUnavailable};
+                              ErrorCode::kQueueFull, ErrorCode::kUnavailable, ErrorCode::kDeleted};
   return {kCodes.at(static_cast<std::size_t>(error.code)), error.message};
 }
 

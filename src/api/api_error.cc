@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/core/demangle.hpp>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -16,13 +17,14 @@ struct ErrorKind {
 };
 
 // Indexed by ErrorCode.
-constexpr std::array<ErrorKind, 13> kErrorKinds{{{400, "invalid_request"},
+constexpr std::array<ErrorKind, 14> kErrorKinds{{{400, "invalid_request"},
                                                  {400, "invalid_puzzle"},
                                                  {401, "unauthorized"},
                                                  {403, "forbidden"},
                                                  {404, "not_found"},
                                                  {405, "method_not_allowed"},
                                                  {409, "no_result"},
+                                                 {410, "deleted"},
                                                  {413, "too_large"},
                                                  {421, "wrong_cluster"},
                                                  {429, "queue_full"},
@@ -81,7 +83,9 @@ ApiError convert_exception(const std::exception& exception) {
   if (dynamic_cast<const InputError*>(&exception) != nullptr) {
     return {ErrorCode::kInvalidRequest, exception.what()};
   }
-  spdlog::error("a request failed: {:?}", std::string_view(exception.what()));
+  // The message can quote a puzzle, which a deletion could not erase from the log.
+  spdlog::error("a request failed with {}; its reply has the cause",
+                boost::core::demangle(typeid(exception).name()));
   return {ErrorCode::kInternal, exception.what()};
 }
 

@@ -21,6 +21,7 @@ enum class ErrorCode : std::uint8_t {
   kNotFound,
   kMethodNotAllowed,
   kNoResult,
+  kDeleted,
   kTooLarge,
   kWrongCluster,
   kQueueFull,

@@ -8,15 +8,14 @@
 namespace neroli {
 namespace {
 
-std::string format_error_entry(const ApiError& error) {
+std::string format_entry_of_error(const ApiError& error) {
   return format_json({{"status", error.get_status()}, {"error", error.encode_json()}});
 }
 
 void append_reply_entry(const BatchReplyEntry& entry, const std::optional<Job>& job,
                         std::string& text) {
   if (!job && !entry.accepted_job) {
-    text += format_error_entry(entry.error ? *entry.error
-                                           : ApiError(ErrorCode::kNotFound, "no job has this ID"));
+    text += format_error_entry(entry);
     return;
   }
   const std::size_t entry_offset = text.size();
@@ -26,7 +25,7 @@ void append_reply_entry(const BatchReplyEntry& entry, const std::optional<Job>& 
     text += '}';
   } catch (const std::exception& exception) {
     text.resize(entry_offset);
-    text += format_error_entry(convert_exception(exception));
+    text += format_entry_of_error(convert_exception(exception));
   }
 }
 
@@ -185,6 +184,11 @@ void resolve_batch(JobAccess& service, const std::vector<std::string>& prefixes,
   const auto entries = std::make_shared<std::vector<BatchReplyEntry>>();
   for (const std::string& prefix : prefixes) entries->push_back({.job_id = prefix});
   resolve_entries(service, entries, 0, callback);
+}
+
+std::string format_error_entry(const BatchReplyEntry& entry) {
+  return format_entry_of_error(entry.error ? *entry.error
+                                           : ApiError(ErrorCode::kNotFound, "no job has this ID"));
 }
 
 void set_missing_errors(std::span<BatchReplyEntry> entries, const ServiceError& error) {

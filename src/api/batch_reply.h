@@ -25,6 +25,9 @@ std::vector<std::string> list_job_ids(std::span<const BatchReplyEntry> entries);
 void resolve_batch(JobAccess& service, const std::vector<std::string>& prefixes,
                    const std::function<void(std::vector<BatchReplyEntry>)>& callback);
 
+// Returns the JSON of an entry that has no job: its error, or 404.
+std::string format_error_entry(const BatchReplyEntry& entry);
+
 // Sets `error` in each of `entries` that has none.
 void set_missing_errors(std::span<BatchReplyEntry> entries, const ServiceError& error);
 

@@ -11,6 +11,7 @@
 #include "api/api_error.h"
 #include "api/json_response.h"
 #include "jobs/job_record.h"
+#include "jobs/job_service.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
@@ -245,6 +246,7 @@ void append_job(const Job& job, std::string& text, JobDetail detail) {
   constexpr std::size_t kSyntaxBytesPerMove = 28;
   constexpr std::size_t kSyntaxBytesPerMember = 14;
   constexpr std::size_t kResponseEndBytes = 4096;
+  if (job.is_deleted) throw ApiError(ErrorCode::kDeleted, create_deleted_error().message);
   Puzzle puzzle;
   const std::string outline = format_json(encode_job(job, detail, puzzle));
   const auto& solution = job.outcome ? job.outcome->result.solution : job.proven_solution;

@@ -12,6 +12,7 @@ namespace neroli {
 enum class JobDetail : std::uint8_t { kFull, kWithoutTimeline };
 
 // Appends the job's JSON to `text`. After a solution, `text` has capacity for the response's end.
+// Throws ApiError for a deleted job.
 void append_job(const Job& job, std::string& text, JobDetail detail = JobDetail::kFull);
 
 nlohmann::ordered_json encode_resolved_puzzle(const Puzzle& puzzle);

@@ -96,7 +96,9 @@ void respond_to_submission(const ApiCallPointer& call, const std::string& job_id
                            const std::shared_ptr<const Job>& accepted_job, Duration timeout) {
   const auto read_job = [=](const ApiCallPointer& admitted) {
     admitted->service.get_job(job_id, {}, [=](ServiceResult<Job> job) {
-      if (accepted_job && std::holds_alternative<ServiceError>(job)) job = *accepted_job;
+      const auto* const error = std::get_if<ServiceError>(&job);
+      if (accepted_job && error != nullptr && error->code != ServiceErrorCode::kDeleted)
+        job = *accepted_job;
       bind_response<Job>(admitted, create_acceptance_response)(std::move(job));
     });
   };
@@ -187,11 +189,6 @@ void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::stri
     on_success();
   };
   call->service.cancel_jobs(job_ids, require_value<JobIds>(call, log_cancellations));
-}
-
-std::vector<std::string> parse_id_list(const HttpRequest& request) {
-  // An ID with a masked escape is as invalid as the original.
-  return parse_string_list(mask_surrogate_escapes(request.body), "ids");
 }
 
 const PuzzleResult& get_result(const Job& job) {
@@ -405,10 +402,15 @@ void serve_record_import(JobService& service, const ApiCallPointer& call) {
     run_in_background(
         admitted, [request = admitted->request] { return parse_import(*request); },
         [&service, admitted](std::vector<Record> records) {
-          service.import_records(std::move(records),
-                                 bind_response<std::size_t>(admitted, [](std::size_t count) {
-                                   return create_json_response(200, {{"imported_count", count}});
-                                 }));
+          const std::size_t job_count = std::ranges::count_if(
+              records, [](const Record& record) { return !record->summary.is_solution_record; });
+          service.import_records(
+              std::move(records),
+              bind_response<std::size_t>(admitted, [job_count](std::size_t count) {
+                Json body{{"imported_count", count}};
+                if (count < job_count) body["deleted_count"] = job_count - count;
+                return create_json_response(200, body);
+              }));
         });
   });
 }

@@ -487,6 +487,11 @@ std::vector<std::string> parse_string_list(std::string_view body, const std::str
   return strings;
 }
 
+std::vector<std::string> parse_id_list(const HttpRequest& request) {
+  // An ID with a masked escape is as invalid as the original.
+  return parse_string_list(mask_surrogate_escapes(request.body), "ids");
+}
+
 std::vector<Record> parse_import(const HttpRequest& request) {
   std::vector<Record> records;
   std::ranges::transform(parse_string_list(request.body, "records"), std::back_inserter(records),

@@ -53,6 +53,9 @@ std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request);
 // Reads a JSON object whose only key is `key`, with a list of strings.
 std::vector<std::string> parse_string_list(std::string_view body, const std::string& key);
 
+// Reads a batch of job IDs or their prefixes.
+std::vector<std::string> parse_id_list(const HttpRequest& request);
+
 // Reads POST /v1/records, and validates each record.
 std::vector<Record> parse_import(const HttpRequest& request);
 

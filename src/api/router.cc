@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "api/deletion_routes.h"
 #include "api/generation_route.h"
 #include "api/job_routes.h"
 #include "api/recovery_route.h"
@@ -86,6 +87,7 @@ std::vector<Route> list_routes(const RouterContext& context) {
        serve_job_list,
        {"tag", "name", "state", "since", "until", "sort", "order", "limit", "cursor"}},
       {"GET", "/v1/jobs/{id}", kAllRoles, serve_job, {"wait"}},
+      {"DELETE", "/v1/jobs/{id}", kWriters, serve_job_deletion, {}, kIgnoredBodySize},
       {"POST", "/v1/jobs/{id}/cancel", kWriters, serve_job_cancellation, {}, kIgnoredBodySize},
       {"GET", "/v1/jobs/{id}/puzzle", kAllRoles, serve_job_puzzle},
       {"GET", "/v1/jobs/{id}/start.svg", kAllRoles, serve_start_image},
@@ -94,6 +96,7 @@ std::vector<Route> list_routes(const RouterContext& context) {
       {"POST", "/v1/batch/submit", kWriters, serve_batch_submission, {"wait"}, kMaxBatchBodySize},
       {"POST", kBatchReadPath, kAllRoles, serve_batch_read, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/batch/cancel", kWriters, serve_batch_cancellation, {}, kMaxBatchBodySize},
+      {"POST", "/v1/batch/delete", kWriters, serve_batch_deletion, {}, kMaxBatchBodySize},
       {"POST", "/v1/check", kAllRoles, serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes,
        false},
       {"POST", kGenerationPath, kWriters, serve_generation, {}, kMaxPuzzleBytes, false},

@@ -87,6 +87,7 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
         }
         // One node can have an old token, or its address can now belong to another cluster.
         const bool is_refusal = response.status == 401 || response.status == 421;
+        if (message && response.status == kStatusDeleted) throw DeletedJobError(last_failure);
         if (message && !is_refusal && !is_retryable_status(response.status))
           throw InputError(last_failure);
         if (is_refusal && !refresh_token()) {

@@ -27,6 +27,14 @@ class BadRequestError : public InputError {
   using InputError::InputError;
 };
 
+inline constexpr int kStatusDeleted = 410;
+
+// The cluster has answered with that status.
+class DeletedJobError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 struct ClusterAccess {
   std::vector<Endpoint> endpoints;  // Not empty.
   // Called again after a refusal of the token, which may have been rotated since.

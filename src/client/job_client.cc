@@ -25,6 +25,8 @@ constexpr std::chrono::minutes kWaitRetryTimeout{2};
 constexpr milliseconds kTimeoutPerItem{10};
 // A proxy that buffers an import hides the progress of its upload. This allows 0.27 Mbit/s.
 constexpr milliseconds kTimeoutPerKibibyte{30};
+// A node waits up to three times 3 s for the confirmations.
+constexpr milliseconds kErasureTimeout{9'000};
 constexpr milliseconds kPageTimeout{2'000};
 constexpr milliseconds kQueuePollInterval{50};
 constexpr int kStatusBadRequest = 400;
@@ -116,10 +118,27 @@ bool is_job_object(const Json& body) {
          has_string_member(body, "state");
 }
 
-bool is_batch_entry(const Json& entry) {
-  return entry.contains("status") && entry.at("status").is_number_integer() &&
-         (entry.contains("job") ? is_job_object(entry.at("job"))
-                                : entry.contains("error") && entry.at("error").is_object());
+bool is_batch_reply(const Json& body, std::size_t entry_count, bool (*is_job)(const Json&)) {
+  const auto is_entry = [is_job](const Json& entry) {
+    return entry.contains("status") && entry.at("status").is_number_integer() &&
+           (entry.contains("job") ? is_job(entry.at("job"))
+                                  : entry.contains("error") && entry.at("error").is_object());
+  };
+  return has_array_member(body, "entries") && body.at("entries").size() == entry_count &&
+         std::ranges::all_of(body.at("entries"), is_entry);
+}
+
+std::vector<JobReply> take_batch_entries(Json& body) {
+  std::vector<JobReply> replies;
+  for (Json& entry : body.at("entries")) {
+    replies.push_back(
+        {.status = entry.at("status"),
+         .job = std::move(entry["job"]),
+         .error = entry.contains("error") ? entry.at("error").value("message", "") : "",
+         .exceeds_node_memory =
+             entry.value("/error/code"_json_pointer, "") == "insufficient_memory"});
+  }
+  return replies;
 }
 
 }  // namespace
@@ -276,6 +295,20 @@ std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
   return replies;
 }
 
+DeletionReply JobClient::delete_jobs(std::span<const Json> job_ids) {
+  const auto is_valid_reply = [&](const Json& body) {
+    return is_batch_reply(body, job_ids.size(),
+                          [](const Json& job) { return has_string_member(job, "id"); }) &&
+           has_array_member(body, "unconfirmed_nodes") &&
+           has_array_member(body, "unconfirmed_workers");
+  };
+  Json response = cluster_.send_request(
+      {Method::kPost, "/v1/batch/delete", serialize_batch("ids", job_ids)}, is_valid_reply,
+      kErasureTimeout + (std::ssize(job_ids) * kTimeoutPerItem));
+  return {take_batch_entries(response), response.at("unconfirmed_nodes"),
+          response.at("unconfirmed_workers")};
+}
+
 void JobClient::list_jobs(const QueryParameters& parameters,
                           const std::function<bool(const Json&)>& on_item) {
   read_pages("/v1/jobs", parameters, "jobs", on_item);
@@ -285,28 +318,32 @@ void JobClient::export_records(const std::function<bool(const Json&)>& on_item) 
   read_pages("/v1/records", {}, "records", on_item);
 }
 
-void JobClient::import_records(std::span<const Json> records, const RefusalHandler& on_refusal) {
+std::size_t JobClient::import_records(std::span<const Json> records,
+                                      const RefusalHandler& on_refusal) {
+  std::size_t deleted_count = 0;
   while (!records.empty()) {
     const std::span<const Json> batch = select_batch(records);
     try {
       std::string body = serialize_batch("records", batch);
       const milliseconds extra_timeout =
           (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 10) * kTimeoutPerKibibyte);
-      cluster_.send_request(
+      const Json response = cluster_.send_request(
           {Method::kPost, "/v1/records", std::move(body)},
           [](const Json& reply) { return reply.contains("imported_count"); }, extra_timeout,
           /*is_splittable=*/batch.size() > 1);
+      deleted_count += response.value("deleted_count", std::size_t{0});
     } catch (const BadRequestError& error) {
       // One record makes a node refuse the whole request.
       if (batch.size() == 1) {
         on_refusal(batch.front(), error.what());
       } else {
-        import_records(batch.first(batch.size() / 2), on_refusal);
-        import_records(batch.subspan(batch.size() / 2), on_refusal);
+        deleted_count += import_records(batch.first(batch.size() / 2), on_refusal);
+        deleted_count += import_records(batch.subspan(batch.size() / 2), on_refusal);
       }
     }
     records = records.subspan(batch.size());
   }
+  return deleted_count;
 }
 
 std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::string& list_key,
@@ -317,23 +354,12 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
           ? path
           : fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
   const auto is_valid_reply = [&](const Json& body) {
-    return has_array_member(body, "entries") && body.at("entries").size() == items.size() &&
-           std::ranges::all_of(body.at("entries"), is_batch_entry);
+    return is_batch_reply(body, items.size(), is_job_object);
   };
   Json response = cluster_.send_request(
       {Method::kPost, target, serialize_batch(list_key, items)}, is_valid_reply,
       server_wait + (std::ssize(items) * kTimeoutPerItem), is_splittable);
-  std::vector<JobReply> replies;
-  for (std::size_t index = 0; index < items.size(); ++index) {
-    Json& entry = response.at("entries").at(index);
-    replies.push_back(
-        {.status = entry.at("status"),
-         .job = std::move(entry["job"]),
-         .error = entry.contains("error") ? entry.at("error").value("message", "") : "",
-         .exceeds_node_memory =
-             entry.value("/error/code"_json_pointer, "") == "insufficient_memory"});
-  }
-  return replies;
+  return take_batch_entries(response);
 }
 
 void JobClient::read_pages(const std::string& path, QueryParameters parameters,

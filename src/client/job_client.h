@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <span>
@@ -23,6 +24,12 @@ struct JobReply {
   bool exceeds_node_memory = false;  // Only a node with more memory can answer.
 
   [[nodiscard]] bool is_pending() const { return is_pending_job(job); }
+};
+
+struct DeletionReply {
+  std::vector<JobReply> entries;  // A job has only "id" and "state".
+  std::vector<std::uint32_t> unconfirmed_node_ids;
+  std::vector<std::uint32_t> unconfirmed_worker_ids;
 };
 
 // An empty value is not sent.
@@ -56,15 +63,18 @@ class JobClient {
   // Returns one reply per ID or unique prefix, in order. Retries like submit_jobs.
   std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids);
 
+  // Sends one request. Without IDs, the reply covers all deleted jobs.
+  DeletionReply delete_jobs(std::span<const Json> job_ids);
+
   // Both pass each item to `on_item`, until it returns false or no item remains.
   void list_jobs(const QueryParameters& parameters,
                  const std::function<bool(const Json&)>& on_item);
   void export_records(const std::function<bool(const Json&)>& on_item);
 
   // `records` are strings from export_records. Calls `on_refusal` for each that the cluster
-  // refuses, with the cause, and imports the others.
+  // refuses, with the cause, and imports the others. Returns how many of their jobs are deleted.
   using RefusalHandler = std::function<void(const Json& record, const std::string& cause)>;
-  void import_records(std::span<const Json> records, const RefusalHandler& on_refusal);
+  std::size_t import_records(std::span<const Json> records, const RefusalHandler& on_refusal);
 
  private:
   // Posts each entry whose reply is retryable, until none is. If it throws UnavailableError, the

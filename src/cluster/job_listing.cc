@@ -96,7 +96,11 @@ void JobListing::resolve_job_id(const std::string& owner, const std::string& pre
   auto byte = previous_key.id.rbegin();
   while (*lowest_id != JobId{} && (*byte)-- == 0) ++byte;
   replicator_.list_keys(
-      {JobQuery{.order = JobOrder::kId, .is_descending = false, .owner = owner}, previous_key,
+      {JobQuery{.order = JobOrder::kId,
+                .is_descending = false,
+                .owner = owner,
+                .includes_deleted = true},
+       previous_key,
        /*max_count=*/2},
       [this, prefix = fold_case(prefix), callback](const std::optional<ListedKeys>& listed) {
         if (!listed) return callback(create_unavailable_error(context_));
@@ -311,7 +315,8 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
 void JobListing::export_records(const std::string& owner, const std::string& cursor,
                                 std::size_t max_bytes,
                                 const ServiceCallback<RecordPage>& callback) {
-  PageQuery page{.query = {.order = JobOrder::kId}, .max_count = kMaxPageSize};
+  PageQuery page{.query = {.order = JobOrder::kId, .includes_deleted = true},
+                 .max_count = kMaxPageSize};
   page.query.owner = owner;
   if (!continue_page(cursor, page, callback)) return;
   // A solution record is read with its job. In the order of its own ID, an export could pass it

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "jobs/outcome_codec.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -52,6 +53,20 @@ void add_logged_progress(const GatherReplies& replies, JobReader::ProgressByJobI
   }
 }
 
+// Whoever stores the tombstone of a solution record also stores that of its job.
+void apply_solution_tombstones(std::vector<Record>& records) {
+  std::map<JobId, Record> tombstones;
+  for (const Record& record : records) {
+    if (!is_tombstone(record) || !record->summary.is_solution_record) continue;
+    const Record tombstone = create_paired_tombstone(*record);
+    tombstones[tombstone->id] = tombstone;
+  }
+  for (Record& record : records) {
+    if (record && tombstones.contains(record->id))
+      record = merge_record_pair(record, tombstones.at(record->id));
+  }
+}
+
 }  // namespace
 
 void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallback& callback) {
@@ -70,20 +85,19 @@ void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallbac
           Record& record = (*records)[index];
           if (record && record->summary.is_solution_record) record = nullptr;
         }
-        records ? quarantine_copies(std::move(*records), callback) : callback(std::nullopt);
+        records ? reconcile_records(std::move(*records), callback) : callback(std::nullopt);
       });
 }
 
-void JobReader::quarantine_copies(std::vector<Record> records, const RecordsCallback& callback) {
+void JobReader::reconcile_records(std::vector<Record> records, const RecordsCallback& callback) {
+  apply_solution_tombstones(records);
   const RecordIndex& record_index = context_.replica.get_index();
   std::vector<std::size_t> indices;
   std::vector<Record> quarantined_records;
-  for (std::size_t index = 0; record_index.get_quarantined_count() > 0 && index < records.size();
-       ++index) {
+  for (std::size_t index = 0; record_index.has_quarantine() && index < records.size(); ++index) {
     if (get_version(records[index]).state != RecordState::kComplete) continue;
     const std::optional<JobId> source_id = find_source_job_id(*records[index]);
-    if (!source_id || record_index.get_version(*source_id).state != RecordState::kQuarantined)
-      continue;
+    if (!source_id || !is_quarantined(record_index.get_version(*source_id))) continue;
     indices.push_back(index);
     quarantined_records.push_back(quarantine_copy(*records[index]));
   }

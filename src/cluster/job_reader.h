@@ -22,8 +22,9 @@ class JobReader {
   void read_records(const std::vector<JobId>& ids, const RecordsCallback& callback);
 
   // Passes `records`, after it has quarantined on a majority those that repeat the result of a
-  // quarantined job. The callback may run inside the call.
-  void quarantine_copies(std::vector<Record> records, const RecordsCallback& callback);
+  // quarantined job, and replaced the jobs that were deleted between the read of their record and
+  // that of their solution record. The callback may run inside the call.
+  void reconcile_records(std::vector<Record> records, const RecordsCallback& callback);
 
   // Passes the progress of those of `jobs` that have started and not ended. In these three methods,
   // the callback may run inside the call.

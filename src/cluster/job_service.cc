@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "cluster/job_deletion.h"
 #include "cluster/job_listing.h"
 #include "cluster/job_waiters.h"
 #include "cluster/owner_access.h"
@@ -102,7 +103,8 @@ class ReplicatedJobService final : public JobService {
         scheduler_(context_, membership_, replicator_, assignments_, create_search, validator),
         admission_(context_, replicator_, assignments_, scheduler_),
         reader_(context_, replicator_, scheduler_),
-        listing_(context_, replicator_, reader_) {}
+        listing_(context_, replicator_, reader_),
+        deletion_(context_, replicator_, listing_, scheduler_.get_members()) {}
 
   void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                    ServiceCallback<std::vector<Job>> callback) override {
@@ -114,7 +116,7 @@ class ReplicatedJobService final : public JobService {
     admission_.admit_jobs(
         std::move(submissions), max_result_bytes,
         forward_errors<std::vector<Record>>(callback, [=, this](std::vector<Record> records) {
-          reader_.quarantine_copies(std::move(records), require_majority(callback, send_jobs));
+          reader_.reconcile_records(std::move(records), require_majority(callback, send_jobs));
         }));
   }
 
@@ -173,8 +175,10 @@ class ReplicatedJobService final : public JobService {
     using Jobs = std::vector<std::optional<Job>>;
     get_jobs({std::move(job_id)}, wait_timeout,
              forward_errors<Jobs>(callback, [callback](Jobs jobs) {
-               if (jobs.front()) return callback(std::move(*jobs.front()));
-               callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
+               if (!jobs.front())
+                 return callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
+               if (jobs.front()->is_deleted) return callback(create_deleted_error());
+               callback(std::move(*jobs.front()));
              }));
   }
 
@@ -208,6 +212,11 @@ class ReplicatedJobService final : public JobService {
                 }));
   }
 
+  void delete_jobs(const std::vector<std::string>& job_ids, std::size_t max_bytes,
+                   ServiceCallback<Deletion> callback) override {
+    deletion_.delete_jobs(parse_job_ids(job_ids), max_bytes, std::move(callback));
+  }
+
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
     listing_.export_records(/*owner=*/"", cursor, max_bytes, callback);
@@ -239,21 +248,23 @@ class ReplicatedJobService final : public JobService {
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
     std::vector<Proposal> reads;
-    std::size_t job_count = 0;
+    std::vector<JobId> job_ids;
     for (const Record& record : records) {
       reads.push_back({record->id, nullptr});
       if (record->summary.is_solution_record) {
         reads.push_back({get_owning_job_id(*record), nullptr});
         continue;
       }
-      ++job_count;
+      job_ids.push_back(record->id);
       if (record->version.state == RecordState::kComplete &&
           !is_final_state(replica_.get_stored_version(record->id).state)) {
         reads.push_back(create_solution_read(record->id));
       }
     }
-    const auto on_written =
-        forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); });
+    const auto on_written = forward_errors<std::monostate>(callback, [=, this](std::monostate) {
+      callback(job_ids.size() - std::ranges::count_if(
+                                    job_ids, std::bind_front(&Replica::is_job_deleted, &replica_)));
+    });
     check_and_import(records, reads, environment_.clock->get_time() + kImportCheckTimeout,
                      on_written);
   }
@@ -265,12 +276,12 @@ class ReplicatedJobService final : public JobService {
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    scheduler_.hand_over_searches(std::move(completion));
+    scheduler_.get_members().hand_over_searches(std::move(completion));
   }
 
   [[nodiscard]] bool is_healthy() const override {
     return replica_.is_ready() && !anti_entropy_.may_be_superseded() &&
-           membership_.get_coordinator_id() &&
+           !deletion_.may_have_deleted_files() && membership_.get_coordinator_id() &&
            membership_.get_state(environment_.node_id) != NodeState::kDead &&
            membership_.has_quorum(NodeState::kReady);
   }
@@ -306,6 +317,7 @@ class ReplicatedJobService final : public JobService {
     catch_up_.update_attempt();
     assignments_.reassign_orphaned_jobs();
     admission_.get_claims().handle_readiness_change();
+    deletion_.handle_readiness_change();
   }
 
   void handle_view_update() {
@@ -491,6 +503,7 @@ class ReplicatedJobService final : public JobService {
   Admission admission_;
   JobReader reader_;
   JobListing listing_;
+  JobDeletion deletion_;
   TokenRevocations revocations_{context_, replicator_};
   std::map<std::string, std::unique_ptr<JobAccess>> owner_accesses_;
   std::map<NodeId, TimePoint> import_refusal_times_;  // The latest refusal that each node caused.

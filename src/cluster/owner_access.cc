@@ -81,6 +81,13 @@ class OwnerAccess final : public JobAccess {
     });
   }
 
+  void delete_jobs(const std::vector<std::string>& job_ids, std::size_t max_bytes,
+                   ServiceCallback<Deletion> callback) override {
+    mask_foreign_ids(job_ids, callback, [=, this](const JobIds& own_ids) {
+      all_jobs_.delete_jobs(own_ids, max_bytes, callback);
+    });
+  }
+
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
     listing_.export_records(owner_, cursor, max_bytes, callback);

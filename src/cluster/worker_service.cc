@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/job_deletion.h"
 #include "cluster/scheduling/driver_handover.h"
 
 namespace neroli {
@@ -22,13 +23,42 @@ class WorkerService final : public MemberService, private MemberHost {
         gatherer_(create_gatherer(environment)),
         membership_(environment, *gatherer_, metrics_,
                     {.is_ready = [] { return false; }, .on_view_updated = [] {}}),
-        members_(create_members(environment, *gatherer_, *this)) {}
+        members_(create_members(environment, *gatherer_, *this)) {
+    gatherer_->set_handler(
+        GatherService::kErasure,
+        [this](NodeId /*origin*/, const std::string& payload, const auto& reply) {
+          erase_jobs(decode_erasure_request(payload), reply);
+        });
+  }
 
   void hand_over_searches(std::function<void()> completion) override {
     members_->hand_over_searches(std::move(completion));
   }
 
+  void remove_deleted_jobs(JobIdsCallback callback) override {
+    members_->remove_deleted_jobs(std::move(callback));
+  }
+
  private:
+  void erase_jobs(const std::vector<Record>& tombstones,
+                  const std::function<void(std::string)>& reply) {
+    const TimePoint now = environment_.clock->get_time();
+    std::erase_if(deletion_times_,
+                  [now](const auto& entry) { return now - entry.second > kEndedJobLifetime; });
+    for (const Record& tombstone : tombstones) deletion_times_[tombstone->id] = now;
+    deletion_timer_ =
+        environment_.clock->start_timer(kEndedJobLifetime, [this] { deletion_times_.clear(); });
+    wire::ErasureReply message;
+    message.set_has_succeeded(true);
+    answer_erasure_request(*members_, std::move(message), reply);
+  }
+
+  // The entry outlasts the messages of a driver that has not learned of the deletion yet.
+  bool is_job_deleted(const std::string& job_id) override {
+    return !deletion_times_.empty() &&
+           deletion_times_.contains(parse_job_id(job_id).value_or(JobId{}));
+  }
+
   AdmissionQueue& get_admission_queue() override { return *admission_; }
 
   void replace_driver(const std::string& job_id, NodeId driver_id,
@@ -39,6 +69,7 @@ class WorkerService final : public MemberService, private MemberHost {
 
   // A worker has no records, so it asks a node, and a later call returns the answer.
   bool is_job_ended(const std::string& job_id) override {
+    if (is_job_deleted(job_id)) return true;
     // A restore can make an ended job unfinished. It stops all nodes, which changes the ballot.
     if (std::exchange(ballot_, membership_.get_ballot()) != membership_.get_ballot())
       job_end_times_.clear();
@@ -86,6 +117,8 @@ class WorkerService final : public MemberService, private MemberHost {
   std::map<std::string, TimePoint> job_end_times_;
   Ballot ballot_;  // Of the coordinator under which job_end_times_ was filled.
   std::unique_ptr<Timer> query_timer_;
+  std::map<JobId, TimePoint> deletion_times_;
+  std::unique_ptr<Timer> deletion_timer_;
   std::shared_ptr<AdmissionQueue> admission_ = std::make_shared<AdmissionQueue>(environment_);
   std::unique_ptr<MemberService> members_;
 };

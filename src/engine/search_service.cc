@@ -24,7 +24,9 @@ class NodeMemberService : public MemberService {
   NodeMemberService(Environment& environment, Gatherer& gatherer, MemberHost& host,
                     const SearchTuning& tuning,
                     std::function<bool(const std::string&)> is_job_removable)
-      : node_(environment, gatherer, host, tuning), is_job_removable_(std::move(is_job_removable)) {
+      : host_(host),
+        node_(environment, gatherer, host, tuning),
+        is_job_removable_(std::move(is_job_removable)) {
     schedule_sweep();
   }
 
@@ -32,6 +34,21 @@ class NodeMemberService : public MemberService {
 
   void hand_over_searches(std::function<void()> completion) override {
     planned_stop_ = std::make_unique<PlannedStop>(node_, std::nullopt, std::move(completion));
+  }
+
+  void remove_deleted_jobs(JobIdsCallback callback) override {
+    const auto is_deleted = [this](const std::string& job_id) {
+      return host_.is_job_deleted(job_id) && is_job_removable_(job_id);
+    };
+    node_.remove_jobs(is_deleted);
+    node_.remove_orphaned_files(is_deleted);
+    const Environment& environment = node_.get_environment();
+    const auto job_ids = std::make_shared<std::optional<std::set<std::string>>>();
+    environment.file_executor->submit_work(
+        [job_ids, file_system = environment.file_system] {
+          capture_failure([&] { *job_ids = list_file_job_ids(*file_system); });
+        },
+        [job_ids, callback = std::move(callback)] { callback(std::move(*job_ids)); });
   }
 
  private:
@@ -48,6 +65,7 @@ class NodeMemberService : public MemberService {
     });
   }
 
+  MemberHost& host_;
   SearchNode node_;
   std::function<bool(const std::string&)> is_job_removable_;
   std::unique_ptr<PlannedStop> planned_stop_;
@@ -112,6 +130,10 @@ class NodeSearchService : public SearchService {
         .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
     planned_stop_ =
         std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
+  }
+
+  void remove_deleted_jobs(JobIdsCallback callback) override {
+    members_.remove_deleted_jobs(std::move(callback));
   }
 
   void estimate_positions(std::string canonical_puzzle,

@@ -60,6 +60,7 @@ struct Job {
   JobPriority priority = JobPriority::kNormal;
   std::chrono::system_clock::time_point submitted_at;
   JobState state = JobState::kQueued;
+  bool is_deleted = false;  // Then it counts as cancelled, and has only `id` and `submitted_at`.
 
   std::optional<NodeId> driver_id;  // While queued or running.
   std::string waiting_reason;       // While queued; can be empty.

@@ -42,6 +42,7 @@ bool is_before(const JobQuery& query, const Key& first, const Key& second) {
 }
 
 bool includes_record_state(const JobQuery& query, RecordState state) {
+  if (state == RecordState::kDeleted) return query.includes_deleted;
   if (state == RecordState::kComplete) return query.includes_state(JobState::kComplete);
   if (state == RecordState::kCancelled) return query.includes_state(JobState::kCancelled);
   if (state != RecordState::kSubmitted) return query.includes_state(JobState::kFailed);

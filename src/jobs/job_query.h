@@ -46,6 +46,7 @@ struct JobQuery {
   std::int64_t min_submitted_at_us = std::numeric_limits<std::int64_t>::min();
   std::int64_t max_submitted_at_us = std::numeric_limits<std::int64_t>::max();
   std::string owner{};
+  bool includes_deleted = false;
 
   [[nodiscard]] bool is_sorted_by_result() const {
     return order == JobOrder::kOptimalMoves || order == JobOrder::kReachablePositions;

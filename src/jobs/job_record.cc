@@ -15,6 +15,7 @@
 #include "base/probe.h"
 #include "jobs/job_query.h"
 #include "jobs/outcome_codec.h"
+#include "jobs/tombstone.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/definition.h"
 
@@ -289,6 +290,7 @@ Record merge_record_pair(const Record& first, const Record& second) {
   const bool is_ascending = get_version(first) < get_version(second);
   const Record& lower = is_ascending ? first : second;
   const Record& higher = is_ascending ? second : first;
+  if (is_tombstone(higher)) return merge_into_tombstone(higher, lower);
   if (get_version(lower).state != RecordState::kComplete ||
       higher->version.state != RecordState::kComplete || lower->version == higher->version ||
       has_searched_result(lower->version) != has_searched_result(higher->version)) {
@@ -393,7 +395,9 @@ Job convert_to_job(const StoredRecord& record) {
       job.error = fields.error();
       break;
     case RecordState::kCancelled:
+    case RecordState::kDeleted:
       job.state = JobState::kCancelled;
+      job.is_deleted = record.version.state == RecordState::kDeleted;
       break;
     case RecordState::kComplete:
       job.state = JobState::kComplete;

@@ -30,6 +30,7 @@ enum class ServiceErrorCode : std::uint8_t {
   kNotFound,         // HTTP 404: a majority has no record of the job.
   kQueueFull,        // HTTP 429.
   kUnavailable,      // HTTP 503: no majority answered. A write may still take effect.
+  kDeleted,          // HTTP 410.
 };
 
 struct ServiceError {
@@ -39,6 +40,11 @@ struct ServiceError {
   std::vector<std::size_t> refused_indices{};  // Ascending. The queue has room for the others.
   std::size_t required_result_bytes = 0;       // The max_result_bytes that the first one needs.
 };
+
+inline ServiceError create_deleted_error() {
+  return {ServiceErrorCode::kDeleted,
+          "the job is deleted; its puzzle needs another idempotency key"};
+}
 
 template <typename Value>
 using ServiceResult = std::variant<Value, ServiceError>;
@@ -63,6 +69,13 @@ struct JobPage {
 struct RecordPage {
   std::vector<std::string> records;  // Each is one line of ASCII text with a checksum.
   std::string next_cursor;           // Empty on the last page.
+};
+
+struct Deletion {
+  std::vector<bool> is_deleted;  // One per requested ID; false for an unknown job.
+  // The machines whose files may still hold the jobs. Both are ascending.
+  std::vector<NodeId> unconfirmed_node_ids{};
+  std::vector<NodeId> unconfirmed_worker_ids{};
 };
 
 // Consecutive jobs of a reply.
@@ -144,6 +157,7 @@ class JobAccess {
   // all of them have ended or `wait_timeout` has passed.
   virtual void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
                         ServiceCallback<std::vector<std::optional<Job>>> callback) = 0;
+  // Unlike get_jobs, it reports a deleted job as an error.
   virtual void get_job(std::string job_id, Duration wait_timeout,
                        ServiceCallback<Job> callback) = 0;
 
@@ -158,6 +172,12 @@ class JobAccess {
   // Returns the job after the cancellation. A job that has ended is returned unchanged.
   virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;
 
+  // Commits the tombstones of the jobs, which it reads in ReplyParts of `max_bytes`, and waits
+  // until every machine has erased the rest or is silent. Without IDs, it waits so for all deleted
+  // jobs.
+  virtual void delete_jobs(const std::vector<std::string>& job_ids, std::size_t max_bytes,
+                           ServiceCallback<Deletion> callback) = 0;
+
   // The pages together hold every job that was accepted before the first call.
   virtual void export_records(std::string cursor, std::size_t max_bytes,
                               ServiceCallback<RecordPage> callback) = 0;
@@ -171,9 +191,9 @@ class JobService : public JobAccess {
   // Precondition: `owner` has 1 to kMaxOwnerBytes bytes.
   virtual JobAccess& get_owner_access(const std::string& owner) = 0;
 
-  // Adds the records of any cluster by merge_imported_record, and returns the count of their jobs.
-  // Idempotent. Unfinished jobs are searched again. Refuses all if one contradicts a stored job.
-  // Precondition: validate_record accepts each record.
+  // Adds the records of any cluster by merge_imported_record, and returns the count of their jobs
+  // that are not deleted. Idempotent. Unfinished jobs are searched again. Refuses all if one
+  // contradicts a stored job. Precondition: validate_record accepts each record.
   virtual void import_records(std::vector<Record> records,
                               ServiceCallback<std::size_t> callback) = 0;
   // The last step of an import: merges `records` on a majority as a driver's, without any check.

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "jobs/outcome_codec.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 
@@ -31,7 +32,12 @@ Record merge_imported_record(const Record& imported, const Record& stored,
     return reset_provenance(
         imported, is_solution || state == RecordState::kFailed || state == RecordState::kCancelled);
   }
-  if (stored->version == imported->version) return nullptr;
+  if (stored->version == imported->version || is_tombstone(stored)) return nullptr;
+  if (is_tombstone(imported)) {
+    throw InputError(fmt::format(
+        "job {} is deleted in the backup, but exists in this cluster; an import deletes no job",
+        format_job_id(imported->id)));
+  }
   stored::JobRecord fields = parse_fields(*imported);
   const stored::JobRecord stored_fields = parse_fields(*stored);
   const auto require_agreement = [&](bool is_equal, std::string_view subject) {

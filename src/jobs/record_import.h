@@ -8,7 +8,8 @@ namespace neroli {
 // and `stored_solution` are this cluster's record and solution record of the job, or null.
 // A stored job keeps its submission time, name, tag and priority, and its whole record if it is
 // complete, or unfinished and from another submission. No imported result is reusable. Throws
-// InputError if `imported` contradicts the job, or has a result for an unfinished job.
+// InputError if `imported` contradicts the job, has a result for an unfinished job, or is the
+// tombstone of a job that exists.
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution);
 

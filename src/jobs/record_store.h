@@ -22,8 +22,9 @@ enum class RecordState : std::uint8_t {
   kCancelled = 3,
   kComplete = 4,
   kQuarantined = 5,  // Two searches returned different results.
+  kDeleted = 6,      // A tombstone.
 };
-inline constexpr RecordState kHighestRecordState = RecordState::kQuarantined;
+inline constexpr RecordState kHighestRecordState = RecordState::kDeleted;
 
 // No driver searches a job in such a state.
 constexpr bool is_ended_state(RecordState state) { return state > RecordState::kSubmitted; }
@@ -85,6 +86,8 @@ class RecordStore {
   virtual void scan_records(const std::function<void(StoredRecord)>& on_record) = 0;
   // Deletes the record, if there is one, and syncs the deletion.
   virtual void erase_record(const JobId& id) = 0;
+  // When the call returns, the store's files have no byte of a record that was replaced or erased.
+  virtual void erase_free_space() = 0;
 
   // The replica state is one opaque value beside the records. Returns std::nullopt if none was ever
   // written, as in a store of release 0.3.0, and no bytes after a salvage.

@@ -10,6 +10,7 @@
 #include "base/count.h"
 #include "base/errors.h"
 #include "jobs/job_record.h"
+#include "jobs/tombstone.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/diagnostic.h"
 #include "puzzle/labeled_moves.h"
@@ -162,6 +163,10 @@ Puzzle decode_job_puzzle(const Job& job) {
 
 void validate_record(const StoredRecord& record) {
   validate_metadata(record);
+  if (record.version.state == RecordState::kDeleted) {
+    return require_condition(create_tombstone(record)->bytes == record.bytes,
+                             "a deleted job has more than its ID, owner and submission time");
+  }
   const Job job = convert_to_job(record);
   const Puzzle puzzle = decode_job_puzzle(job);
   if (job.outcome) validate_outcome(puzzle, job.options, *job.outcome);

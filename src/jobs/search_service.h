@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -68,8 +69,10 @@ class MemberHost {
   // node, or it is this node and keeps losing its members. The request may have no effect.
   virtual void replace_driver(const std::string& job_id, NodeId driver_id,
                               std::uint64_t attempt_id) = 0;
-  // Returns true if this node has a complete, cancelled or failed record of the job.
+  // Returns true if this node has a complete, cancelled, failed or deleted record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
+  // If it returns true, this machine must create no further file of the job.
+  virtual bool is_job_deleted(const std::string& job_id) = 0;
   virtual AdmissionQueue& get_admission_queue() = 0;
 };
 
@@ -112,6 +115,11 @@ class MemberService {
   // Moves this node's part of every distributed search to other nodes, and takes no new part. Runs
   // `completion` when the node can stop without losing such work. Call it at most once.
   virtual void hand_over_searches(std::function<void()> completion) = 0;
+
+  // Ends the members of deleted jobs, and starts to remove their files. Then passes the IDs of all
+  // jobs that still have a file, or std::nullopt if the files cannot be listed.
+  using JobIdsCallback = std::function<void(std::optional<std::set<std::string>>)>;
+  virtual void remove_deleted_jobs(JobIdsCallback callback) = 0;
 };
 
 // Runs searches on one node: as the driver of the jobs that the scheduler starts here, and as a

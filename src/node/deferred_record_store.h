@@ -27,6 +27,7 @@ class DeferredRecordStore final : public RecordStore {
     get_store().scan_records(on_record);
   }
   void erase_record(const JobId& id) override { get_store().erase_record(id); }
+  void erase_free_space() override { get_store().erase_free_space(); }
   std::optional<std::string> read_replica_state() override {
     return get_store().read_replica_state();
   }

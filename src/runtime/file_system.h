@@ -51,6 +51,8 @@ class FileSystem {
   // Does nothing if the file is absent.
   virtual void remove_file(const std::string& name) = 0;
   virtual std::vector<std::string> list_files() = 0;
+  // Returns the names of the removed files whose bytes stay until their last reference is gone.
+  virtual std::vector<std::string> list_removed_files() { return {}; }
   // Returns how much the files may still grow.
   virtual std::uint64_t get_free_bytes() = 0;
   // It does not block.

@@ -205,6 +205,7 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path) {
   sqlite::execute_sql(database,
                       fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = {}",
                                   is_durability_enabled() ? "FULL" : "OFF"));
+  sqlite::execute_sql(database, "PRAGMA secure_delete = ON");
   const std::int64_t format_version = identify_format_version(database);
   if (sqlite3_db_readonly(database, "main") != 0) {
     throw CorruptDataError("the header has an unknown write version");

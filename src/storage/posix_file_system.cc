@@ -24,6 +24,7 @@ namespace {
 
 // Marks a file that is unlinked with its last reference, or by the next process.
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
+constexpr char kRemovedNameSeparator = '=';  // In such a name, it precedes the previous one.
 constexpr std::size_t kMaxDescriptorCount = 64;
 constexpr std::uint64_t kMaxDefaultFreeBytes = std::uint64_t{256} << 20;
 
@@ -283,7 +284,7 @@ class PosixFileSystem final : public FileSystem {
     const std::filesystem::path path = volume_->directory / name;
     // A referenced file needs a name, because its descriptor can be closed.
     if (const std::shared_ptr<PosixFile> file = entry ? entry.mapped().file.lock() : nullptr) {
-      file->rename_file(create_temporary_name());
+      file->rename_file(create_temporary_name() + kRemovedNameSeparator + name);
     } else {
       remove_existing_file(path);
     }
@@ -294,6 +295,16 @@ class PosixFileSystem final : public FileSystem {
     std::erase_if(names,
                   [](const std::string& name) { return name.starts_with(kTemporaryPrefix); });
     std::ranges::sort(names);
+    return names;
+  }
+
+  std::vector<std::string> list_removed_files() override {
+    std::vector<std::string> names;
+    for (const std::string& name : list_directory_names(volume_->directory)) {
+      const std::size_t index = name.find(kRemovedNameSeparator);
+      if (name.starts_with(kTemporaryPrefix) && index != std::string::npos)
+        names.push_back(name.substr(index + 1));
+    }
     return names;
   }
 

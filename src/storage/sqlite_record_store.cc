@@ -161,6 +161,8 @@ class SqliteRecordStore final : public RecordStore {
     run_transaction([&] { connection.table.erase_record(id); });
   }
 
+  void erase_free_space() override { get_connection().monitor.erase_free_space(); }
+
   std::optional<std::string> read_replica_state() override {
     return get_connection().table.read_replica_state();
   }

@@ -11,12 +11,13 @@
 #include <cstdlib>
 #include <fstream>
 #include <limits>
+#include <set>
 #include <thread>
 
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "jobs/job_record.h"
+#include "jobs/tombstone.h"
 #include "puzzle/canonical_form.h"
 #include "storage/file_descriptor.h"
 #include "storage/job_store_file.h"
@@ -258,6 +259,46 @@ class SqliteRecordStoreTest : public testing::Test {
 
   std::filesystem::path path_;
 };
+
+// Rows that grow make SQLite rebalance their pages, which leaves copies that secure_delete misses.
+TEST_F(SqliteRecordStoreTest, ErasesEveryCopyOfAReplacedRecord) {
+  constexpr int kRecordCount = 3000;
+  for (const bool crashes : {false, true}) {
+    remove_all_files();
+    auto store = open_sqlite_record_store(path_);
+    std::vector<StoredRecord> records(kRecordCount);
+    for (const std::size_t max_size : {100, 700, 5000, 300}) {
+      for (int index = 0; index < kRecordCount; ++index) {
+        const int number = index * 7 % kRecordCount;
+        records[index] = create_record(number, index * std::size_t{2654435761} % max_size);
+      }
+      store->write_records(records);
+    }
+    for (StoredRecord& record : records) {
+      if (record.id.back() != '7') record = *create_tombstone(record);
+    }
+    store->write_records(records);
+    if (crashes) {
+      crash_store(std::move(store));
+      store = open_sqlite_record_store(path_);
+    }
+    store->erase_free_space();
+    store->write_records({*create_tombstone(create_record(kRecordCount))});
+    run_scrub_pass(*store);
+    store->verify_files();
+    EXPECT_EQ(list_rows(*store).size(), kRecordCount + 1);
+    crash_store(std::move(store));
+
+    std::set<std::string> numbers;
+    const std::string bytes = read_file(path_) + read_file(get_path("-wal"));
+    for (std::size_t offset = 0; (offset = bytes.find("puzzle-", offset)) != std::string::npos;) {
+      offset += std::string_view("puzzle-").size();
+      numbers.insert(bytes.substr(offset, bytes.find('-', offset) - offset));
+    }
+    EXPECT_EQ(numbers.size(), kRecordCount / 10) << "crashes=" << crashes;
+    EXPECT_FALSE(open_sqlite_record_store(path_)->has_corrupt_files());
+  }
+}
 
 TEST_F(SqliteRecordStoreTest, KeepsTheLastWriteOfEachJobAcrossAReopen) {
   const StoredRecord complete = create_row(1, RecordState::kComplete);

@@ -6,19 +6,22 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
 #include <string>
 #include <utility>
 
 #include "base/crc32c.h"
 #include "base/errors.h"
 #include "storage/sqlite_database.h"
-#include "storage/sqlite_log.h"
+#include "storage/sqlite_page.h"
 
 namespace neroli {
 namespace {
 
 constexpr std::size_t kCheckpointFrameCount = 1000;  // SQLite's default.
 constexpr std::size_t kScrubPageCount = 1024;
+// Bounds the time of erase_free_space.
+constexpr std::size_t kMaxResiduePageCount = 4096;
 // Both count calls of scrub_files. At 4 calls per second, they are 1 s and 10 min.
 constexpr std::size_t kMinPassInterval = 4;
 constexpr std::size_t kCacheReleaseInterval = 2400;
@@ -28,12 +31,12 @@ constexpr std::size_t kCacheReleaseInterval = 2400;
 }
 
 // The part of a page that is beyond the end of `file` counts as zeros, like a hole in it.
-std::uint32_t compute_page_checksum(const FileDescriptor& file, std::uint64_t file_size,
-                                    std::size_t page_index) {
+std::string read_database_page(const FileDescriptor& file, std::uint64_t file_size,
+                               std::size_t page_index) {
   const std::uint64_t offset = std::min(page_index * sqlite::kPageSize, file_size);
   std::string page = file.read_bytes(offset, std::min(sqlite::kPageSize, file_size - offset));
   page.resize(sqlite::kPageSize);
-  return compute_crc32c(page);
+  return page;
 }
 
 }  // namespace
@@ -51,7 +54,9 @@ StoreFileMonitor::StoreFileMonitor(sqlite3* database, std::filesystem::path path
   if (has_moved != 0) throw StorageError("the file was replaced while it was opened");
   const std::uint64_t size = database_stamp_.size;
   for (std::size_t index = 0; index * sqlite::kPageSize < size; ++index) {
-    page_checksums_.push_back(compute_page_checksum(database_file_, size, index));
+    std::string page = read_database_page(database_file_, size, index);
+    page_checksums_.push_back(compute_crc32c(page));
+    record_residue(index, std::move(page));
   }
   // The hook replaces SQLite's automatic checkpoints.
   sqlite3_wal_hook(
@@ -86,6 +91,7 @@ void StoreFileMonitor::verify_stamps() const {
 
 void StoreFileMonitor::run_transaction(const std::function<void()>& write_rows) {
   if (frame_count_ >= kCheckpointFrameCount) run_checkpoint();
+  if (frame_count_ == 0 && residue_page_indexes_.size() > kMaxResiduePageCount) erase_residue();
   has_unverified_frames_ = true;
   try {
     sqlite::execute_sql(database_, "BEGIN");
@@ -121,11 +127,15 @@ void StoreFileMonitor::prepare_close() {
 
 void StoreFileMonitor::run_checkpoint() {
   if (frame_count_ == 0) return;
-  const std::map<std::size_t, std::uint32_t> logged_checksums = verify_log();
+  std::map<std::size_t, std::uint32_t> logged_checksums;  // Of the last version of each page.
+  verify_log([&](const sqlite::LogFrame& frame) {
+    logged_checksums[frame.page_number - 1] = compute_crc32c(frame.page);
+    record_residue(frame.page_number - 1, std::string(frame.page));
+  });
   // The log's version of a page derives from the database's, so it would hide damage to that one.
   for (const auto& [index, checksum] : logged_checksums) verify_page(index);
   page_checksums_.resize(std::max(page_checksums_.size(), logged_checksums.rbegin()->first + 1),
-                         compute_page_checksum(database_file_, /*file_size=*/0, 0));
+                         compute_crc32c(std::string(sqlite::kPageSize, '\0')));
   for (const auto& [index, checksum] : logged_checksums) {
     page_checksums_[index] = checksum;
     undefined_page_indexes_.insert(index);
@@ -139,23 +149,61 @@ void StoreFileMonitor::run_checkpoint() {
   frame_count_ = 0;
 }
 
-std::map<std::size_t, std::uint32_t> StoreFileMonitor::verify_log() const {
-  std::map<std::size_t, std::uint32_t> checksums;
+void StoreFileMonitor::record_residue(std::size_t page_index, std::string page) {
+  if (sqlite::clear_unallocated_space(page, page_checksums_.size()))
+    residue_page_indexes_.insert(page_index);
+}
+
+void StoreFileMonitor::erase_free_space() {
+  run_checkpoint();
+  erase_residue();
+  if (log_stamp_.size == 0) return;
+  const int code =
+      sqlite3_wal_checkpoint_v2(database_, "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  renew_stamp(log_path_, log_stamp_);
+  sqlite::check_result(database_, code);
+  if (is_durability_enabled()) log_file_.sync_file();
+}
+
+// Only bytes that SQLite never reads change, so a torn write leaves a valid page.
+void StoreFileMonitor::erase_residue() {
+  if (residue_page_indexes_.empty()) return;
+  // SQLite would write the residue of a cached page again.
+  sqlite3_db_release_memory(database_);
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(database_, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  for (const std::size_t index : residue_page_indexes_) {
+    std::string page = verify_page(index);
+    if (page.empty() || !sqlite::clear_unallocated_space(page, page_checksums_.size())) continue;
+    const int code = file->pMethods->xWrite(file, page.data(), sqlite::kPageSize,
+                                            static_cast<sqlite3_int64>(index * sqlite::kPageSize));
+    renew_stamp(path_, database_stamp_);
+    if (code != SQLITE_OK)
+      throw StorageError(fmt::format("cannot write {}: {}", path_.string(), sqlite3_errstr(code)));
+    page_checksums_[index] = compute_crc32c(page);
+  }
+  if (is_durability_enabled()) database_file_.sync_file();
+  residue_page_indexes_.clear();
+}
+
+void StoreFileMonitor::verify_log(
+    const std::function<void(const sqlite::LogFrame&)>& on_frame) const {
   const auto read_log = std::bind_front(&FileDescriptor::read_bytes, &log_file_);
   sqlite::read_log_frames(read_log, frame_count_, [&](const sqlite::LogFrame& frame) {
     if (!frame.is_valid) throw CorruptDataError(log_path_.string() + " fails its checksum");
-    checksums[frame.page_number - 1] = compute_crc32c(frame.page);
+    on_frame(frame);
   });
-  return checksums;
 }
 
-void StoreFileMonitor::verify_page(std::size_t page_index) const {
-  if (page_index >= page_checksums_.size() || undefined_page_indexes_.contains(page_index)) return;
-  if (compute_page_checksum(database_file_, database_stamp_.size, page_index) !=
-      page_checksums_[page_index]) {
+std::string StoreFileMonitor::verify_page(std::size_t page_index) const {
+  if (page_index >= page_checksums_.size() || undefined_page_indexes_.contains(page_index))
+    return {};
+  std::string page = read_database_page(database_file_, database_stamp_.size, page_index);
+  if (compute_crc32c(page) != page_checksums_[page_index]) {
     throw CorruptDataError(
         fmt::format("page {} of {} fails its checksum", page_index + 1, path_.string()));
   }
+  return page;
 }
 
 void StoreFileMonitor::scrub_files() {
@@ -171,7 +219,8 @@ void StoreFileMonitor::scrub_files() {
       log_file_.release_cache();
     }
   }
-  if (std::exchange(has_unverified_frames_, false) || is_log_due) std::ignore = verify_log();
+  if (std::exchange(has_unverified_frames_, false) || is_log_due)
+    verify_log([](const sqlite::LogFrame& /*frame*/) {});
   const std::size_t end = std::min(next_page_index_ + kScrubPageCount, page_checksums_.size());
   while (next_page_index_ < end) verify_page(next_page_index_++);
 }

@@ -7,12 +7,13 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "storage/file_descriptor.h"
 #include "storage/record_salvage.h"
+#include "storage/sqlite_log.h"
 
 namespace neroli {
 
@@ -40,6 +41,9 @@ class StoreFileMonitor {
   StoreFiles take_unlinked_files(const std::filesystem::path& path);
   // Moves the log, if it has any transaction, into the database.
   void run_checkpoint();
+  // Empties the log, and zeroes the copies of moved rows in the database. Both files then hold only
+  // the current rows. Precondition: the connection has secure_delete.
+  void erase_free_space();
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
@@ -55,9 +59,13 @@ class StoreFileMonitor {
  private:
   // Takes the stamp of a file that this connection has written. Its inode must be unchanged.
   static void renew_stamp(const std::filesystem::path& path, FileStamp& stamp);
-  // Returns the checksum of the log's last version of each page, by page index.
-  [[nodiscard]] std::map<std::size_t, std::uint32_t> verify_log() const;
-  void verify_page(std::size_t page_index) const;
+  // Passes the log's frames in order.
+  void verify_log(const std::function<void(const sqlite::LogFrame&)>& on_frame) const;
+  // Returns the page, or no bytes if it has no checksum.
+  std::string verify_page(std::size_t page_index) const;
+  void record_residue(std::size_t page_index, std::string page);
+  // Precondition: the log has no transaction since the last checkpoint.
+  void erase_residue();
 
   sqlite3* database_;
   std::filesystem::path path_;
@@ -71,6 +79,7 @@ class StoreFileMonitor {
   bool has_unverified_frames_ = false;
   std::vector<std::uint32_t> page_checksums_;
   std::set<std::size_t> undefined_page_indexes_;  // A failed checkpoint may have written them.
+  std::set<std::size_t> residue_page_indexes_;    // Their unallocated space may not be zero.
   std::size_t next_page_index_ = 0;
   std::size_t scrub_count_ = 0;
   std::size_t pass_start_count_ = 0;     // The value of scrub_count_ when the last pass began.

@@ -24,6 +24,8 @@ class MemoryRecordStore final : public RecordStore {
   // Leaves the store as release 0.3.0 would have written it.
   void erase_replica_state() { replica_state_.reset(); }
   [[nodiscard]] bool has_records() const { return !records_.empty(); }
+  // Returns true if a tombstone was written since the last erase_free_space.
+  [[nodiscard]] bool has_residue() const { return has_residue_; }
   [[nodiscard]] std::size_t get_read_count() const { return read_count_; }
   // Returns the most records that one call has written.
   [[nodiscard]] std::size_t get_max_write_count() const { return max_write_count_; }
@@ -49,6 +51,7 @@ class MemoryRecordStore final : public RecordStore {
     require_writable();
     max_write_count_ = std::max(max_write_count_, records.size());
     for (const StoredRecord& record : records) {
+      has_residue_ |= record.version.state == RecordState::kDeleted;
       records_[record.id] = record;
       if (record.version.state == RecordState::kComplete)
         solved_ids_[record.puzzle_hash] = record.id;
@@ -76,6 +79,11 @@ class MemoryRecordStore final : public RecordStore {
   void erase_record(const JobId& id) override {
     require_writable();
     records_.erase(id);
+  }
+
+  void erase_free_space() override {
+    if (has_residue_) require_writable();
+    has_residue_ = false;
   }
 
   std::optional<std::string> read_replica_state() override { return replica_state_; }
@@ -138,6 +146,7 @@ class MemoryRecordStore final : public RecordStore {
   std::map<std::uint64_t, JobId> solved_ids_;
   std::size_t read_count_ = 0;
   std::size_t max_write_count_ = 0;
+  bool has_residue_ = false;
   bool is_faulty_ = false;
   bool is_unreadable_ = false;
   bool is_corrupt_ = false;

@@ -40,6 +40,9 @@ class ScriptedSearch final : public SearchService {
 
   void start_search(SearchRequest request) override;
   void hand_over_searches(std::function<void()> completion) override { completion(); }
+  void remove_deleted_jobs(JobIdsCallback callback) override {
+    environment_.file_executor->submit_work([] {}, std::bind_front(callback, file_job_ids));
+  }
   void stop_search(const std::string& job_id) override { searches_.erase(job_id); }
   [[nodiscard]] std::optional<SearchProgress> get_progress(
       const std::string& job_id) const override;
@@ -61,6 +64,7 @@ class ScriptedSearch final : public SearchService {
 
   std::optional<SearchProgress> logged_progress;  // Of every job.
   std::string waiting_reason;                     // Of every search.
+  std::set<std::string> file_job_ids;             // The jobs whose files cannot be removed.
 
  private:
   struct Search {

@@ -23,9 +23,10 @@ from promises import Promise, Violation
 STATE_RANKS = {"queued": 0, "running": 0, "failed": 1, "cancelled": 2, "complete": 3}
 COUNT_FIELDS = ("reachable_positions", "depth_histogram", "goal_positions")
 DOCUMENTED_STATUSES = {
-    "submit": (202, 429, 503),
-    "get": (200, 404, 503),
-    "cancel": (200, 404, 503),
+    "submit": (202, 410, 429, 503),
+    "get": (200, 404, 410, 503),
+    "cancel": (200, 404, 410, 503),
+    "delete": (200, 404, 503),
     "list": (200, 503),
     "export": (200, 503),
     "import": (200, 503),
@@ -79,6 +80,13 @@ class History:
                 if job["name"] in self.submissions or request["operation"] != "list":
                     self.observations.setdefault(job["id"], []).append(Observation(request, job))
         self._expected_results: dict[str, Record] = {}
+        self.deletion_starts: dict[str, float] = {}  # By job ID: the first request.
+        for request in sorted(self.requests, key=lambda request: request["start"]):
+            if request["operation"] == "delete":
+                self.deletion_starts.setdefault(request["job_id"], request["start"])
+
+    def may_be_deleted(self, job_id: str | None, request: Record) -> bool:
+        return job_id in self.deletion_starts and self.deletion_starts[job_id] < request["end"]
 
     def iterate_observations(self) -> Iterator[tuple[Observation, Record]]:
         """Yields each observation of a submitted job, with its submission."""
@@ -120,9 +128,30 @@ def check_durability(history: History) -> Iterator[Violation]:
             missing_ids = first_observations.keys() - get_shown_ids(request)
         for job_id in sorted(missing_ids):
             first = first_observations[job_id]
+            if request["operation"] == "list" and history.may_be_deleted(job_id, request):
+                continue
             if first.request["end"] < request["start"]:
                 message = f"{first}, but {format_request(request)} does not have it"
                 yield Violation(Promise.DURABILITY, message)
+
+
+def check_deletions(history: History) -> Iterator[Violation]:
+    ids_by_name = {items[0].job["name"]: job_id for job_id, items in history.observations.items()}
+    for request in history.requests:
+        if request["status"] != 410 and (request["operation"], request["status"]) != ("delete", 200):
+            continue
+        job_id = request.get("job_id") or ids_by_name.get(request["name"])
+        if not history.may_be_deleted(job_id, request):
+            yield Violation(Promise.DELETION, f"{format_request(request)} without a delete request")
+        for observation in history.observations.get(job_id or "", []):
+            later = observation.request
+            is_unconfirmed = request["status"] == 410 or (
+                later["node_id"] in request["unconfirmed_nodes"]
+            )
+            is_permitted = is_unconfirmed and observation.job["state"] == "complete"
+            if request["end"] < later["start"] and not is_permitted:
+                message = f"{format_request(request)}, but later {observation}"
+                yield Violation(Promise.DELETION, message)
 
 
 def check_results(history: History) -> Iterator[Violation]:
@@ -297,6 +326,7 @@ def check_expansions(history: History) -> Iterator[Violation]:
             maximum = reachable * (2 if has_second_search else 1)
             # A proven solution has no counters. After a fault, two searches of `source` can end.
             may_differ = counters == (0, 0) or (source is not None and not is_fault_free)
+            may_differ |= source_id in history.deletion_starts
             if (source_id, counters) not in shown_counters and not may_differ:
                 message = f"{observation} with {counters=}, which no reply shows for {source_id=}"
                 yield Violation(Promise.SINGLE_EXPANSION, message)
@@ -387,6 +417,8 @@ def check_minority(history: History) -> Iterator[Violation]:
                 continue
             if request["operation"] == "health":
                 is_permitted = request["start"] < isolation["start"] + HEALTH_DETECTION_SECONDS
+            elif request["status"] == 410:
+                is_permitted = True  # Like a result, a committed tombstone needs no majority.
             else:
                 is_permitted = request["operation"] != "list" and any(
                     job["state"] == "complete" and job["name"] in earlier_names
@@ -410,7 +442,9 @@ def check_liveness(history: History) -> Iterator[Violation]:
         if request["start"] > settlement["start"] and request["status"] in (None, 429, 503):
             message = f"final {format_request(request)} failed: {request['error']}"
             yield Violation(Promise.LIVENESS, message)
-    for observations in history.observations.values():
+    for job_id, observations in history.observations.items():
+        if job_id in history.deletion_starts:
+            continue
         if all(STATE_RANKS[observation.job["state"]] == 0 for observation in observations):
             yield Violation(Promise.LIVENESS, f"{observations[-1]}: {observations[-1].job}")
 
@@ -456,6 +490,7 @@ def check_driver_findings(history: History) -> Iterator[Violation]:
 
 CHECKS = (
     check_durability,
+    check_deletions,
     check_results,
     check_proven_solutions,
     check_hardest_starts,

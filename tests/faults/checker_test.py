@@ -98,6 +98,19 @@ class CheckerTest(unittest.TestCase):
     def test_accepts_correct_history(self):
         self.assert_violations([])
 
+    def test_only_an_unconfirmed_node_may_show_the_result_of_a_deleted_job(self):
+        def delete_job(*node_ids):
+            return create_request("delete", 60, 200, job_id="id-a", unconfirmed_nodes=node_ids)
+
+        result = create_request("get", 70, 200, create_job("complete"))
+        refusals = [create_request(name, 70, 410) for name in ("get", "submit")]
+        empty_list = create_request("list", 70, 200, is_exhaustive=True)
+        self.assert_violations([delete_job(0), result, *refusals, empty_list])
+        self.assert_violations([delete_job(1), result], Promise.DELETION)
+        self.assert_violations([delete_job(), create_request("get", 70, 404)], Promise.DURABILITY)
+        for refusal in refusals:
+            self.assert_violations([refusal], Promise.DELETION)
+
     def test_accepts_any_order_of_concurrent_requests(self):
         self.assert_violations(
             [

@@ -5,7 +5,8 @@ puzzle        name, definition, expected (null if the reference must compute it)
 submission    name, key, puzzle, max_positions, force, hardest_start, solution_only; the job gets
               the same name
 request       operation, node_id, start, end, status (null without a reply), jobs, and arguments;
-              each entry of a batch is one request, and an export or import has only `job_ids`
+              each entry of a batch is one request, and an export or import has only `job_ids`;
+              a deletion has no job, but `unconfirmed_nodes`
 result        digest, result; a job in a request record has only `result_digest`, and its
               progress only `histogram_digest`
 fault         time, action, node_ids

@@ -6,6 +6,7 @@ ended, and reads all jobs from each healthy node. End all faults by then; a mino
 """
 
 import argparse
+import bisect
 import concurrent.futures
 import contextlib
 import dataclasses
@@ -23,6 +24,7 @@ from recording_client import ALL_PAGES, RecordingClient, Reply, Submission
 
 ENDED_STATES = ("complete", "cancelled", "failed")
 MAX_IMPORT_COUNT = 50
+MAX_TOMBSTONE_LENGTH = 140
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,6 +36,7 @@ class LoadOptions:
     medium_puzzle_count: int = 2
     large_puzzles: tuple[puzzles.Puzzle, ...] = ()
     large_job_count: int = 1  # that run at once
+    deletes_jobs: bool = False  # with one further client
 
 
 class Load:
@@ -49,7 +52,7 @@ class Load:
         self._cancellable_job_ids: list[str] = []
         self._exports: list[list[str]] = []
         self._stop_event = threading.Event()
-        thread_count = options.client_count + options.large_job_count + 1
+        thread_count = options.client_count + options.large_job_count + 2
         self._executor = concurrent.futures.ThreadPoolExecutor(thread_count)
         self._futures: list[concurrent.futures.Future[None]] = []
         self._small_puzzles = puzzles.load_small_workloads() + [
@@ -76,6 +79,9 @@ class Load:
         for index, choices in enumerate(filter(None, [self._medium_puzzles, *large_choices])):
             generator = random.Random(f"{self._options.seed}-jobs-{index}")
             self._futures.append(self._executor.submit(self._run_jobs, generator, choices))
+        if self._options.deletes_jobs:
+            generator = random.Random(f"{self._options.seed}-deletions")
+            self._futures.append(self._executor.submit(self._delete_jobs, generator))
 
     def stop_clients(self) -> None:
         self._stop_event.set()
@@ -182,8 +188,10 @@ class Load:
         """Imports records of an earlier export, whose old states must not replace newer ones."""
         if records := self._client.export_records(self._choose_node(generator)).body.get("records"):
             self._exports.append(records)
-            # The records of unfinished jobs are the shortest.
-            records = sorted(generator.choice(self._exports), key=len)[:MAX_IMPORT_COUNT]
+            # The records of unfinished jobs are the shortest, apart from tombstones.
+            records = sorted(generator.choice(self._exports), key=len)
+            first_index = bisect.bisect(records, MAX_TOMBSTONE_LENGTH, key=len)
+            records = records[max(first_index - 2, 0) : first_index + MAX_IMPORT_COUNT]
             self._client.import_records(self._choose_node(generator), records)
 
     def _send_operations(self, generator: random.Random) -> None:
@@ -215,6 +223,16 @@ class Load:
                 self._submit_concurrently(generator)
             else:
                 client.is_healthy(node_id)
+
+    def _delete_jobs(self, generator: random.Random) -> None:
+        """Deletes jobs of its own, before or after their end, and tries to get them back."""
+        while not self._stop_event.wait(generator.uniform(0, 8 * self._options.mean_delay_seconds)):
+            submission = self.create_submission(generator.choice(self._small_puzzles))
+            job_id = self._submit_with_retries(generator, submission, 5).body.get("id")
+            for _ in range(2 if job_id else 0):
+                self._client.delete_job(self._choose_node(generator), job_id)
+                self._client.get_job(self._choose_node(generator), job_id)
+                self._client.submit_job(self._choose_node(generator), submission)
 
     def _run_jobs(self, generator: random.Random, choices: list[puzzles.Puzzle]) -> None:
         """Keeps one job of `choices` unfinished. Every fifth is cancelled while it runs."""
@@ -260,6 +278,7 @@ def main() -> None:
         medium_puzzle_count=arguments.medium,
         large_puzzles=tuple(map(puzzles.load_workload, arguments.large)),
         large_job_count=arguments.large_jobs,
+        deletes_jobs=True,
     )
     load = Load(RecordingClient(arguments.config, history), options)
     stop_event = threading.Event()

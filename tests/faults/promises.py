@@ -14,6 +14,7 @@ class Promise(enum.Enum):
     MONOTONIC_STATE = "States only ascend: queued or running, failed, cancelled, complete."
     IDEMPOTENCY = "One key and puzzle give one job and submission time; another pair, another job."
     JUSTIFIED_STATE = "A job is cancelled only on request, and fails only over max_positions."
+    DELETION = "A job is deleted only on request; then only an unconfirmed node shows its result."
     MINORITY_REFUSAL = "A minority accepts nothing and answers only with committed results."
     HEALTH = "A node whose store lacks accepted jobs, is damaged or hangs does not stay healthy."
     LIVENESS = "Once a majority is connected, it answers and every job ends."

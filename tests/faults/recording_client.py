@@ -150,6 +150,14 @@ class RecordingClient:
         reply = self.send_request(node_id, "POST", f"/v1/jobs/{job_id}/cancel")
         return self._record_reply("cancel", node_id, start, reply, job_id=job_id)
 
+    def delete_job(self, node_id: int, job_id: str) -> Reply:
+        start = get_time()
+        reply = self.send_request(node_id, "DELETE", f"/v1/jobs/{job_id}")
+        body = {key: value for key, value in reply.body.items() if key != "id"}
+        arguments = {"job_id": job_id, "unconfirmed_nodes": body.get("unconfirmed_nodes")}
+        reply = dataclasses.replace(reply, body=body)
+        return self._record_reply("delete", node_id, start, reply, **arguments)
+
     def list_jobs(self, node_id: int, page_size: int, max_page_count: int) -> Reply:
         """Records the pages as one request, with `is_exhaustive` if they include the last."""
         start = get_time()

@@ -99,6 +99,7 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
         medium_puzzle_count=arguments.medium if is_random else 0,
         large_puzzles=(puzzle, *map(puzzles.load_workload, arguments.large)),
         large_job_count=arguments.large_jobs if is_random else 0,
+        deletes_jobs=is_random,
     )
     load = Load(cluster.client, options)
     cluster.start_nodes(cluster.node_ids + cluster.worker_ids)

@@ -229,6 +229,35 @@ class OpenApiTest(ClusterTestCase):
             self.assertRegex(reply["error"]["message"], f"record of job .* is invalid.*{cause}")
         self.assertEqual(self.call_api("GET", "/v1/jobs", 200)["jobs"], [])
 
+    def test_deleted_job_gets_410_on_every_route(self):
+        headers = {"Idempotency-Key": "key"}
+        job_id = self.submit_job(SMALL_PUZZLE, headers=headers, wait=60)["id"]
+        deleted_job = {"id": job_id, "state": "deleted"}
+        confirmation = {"unconfirmed_nodes": [], "unconfirmed_workers": []}
+        for node, prefix in enumerate((job_id, job_id[:8])):
+            reply = self.call_api("DELETE", JOB_PATH, 200, id=prefix, node=node)
+            self.assertEqual(reply, deleted_job | confirmation)
+        self.call_api("DELETE", JOB_PATH, 404, id=UNKNOWN_ID)
+        reply = self.call_api("POST", "/v1/batch/delete", 200, {"ids": [UNKNOWN_ID, job_id]})
+        self.assertEqual([entry.get("job") for entry in reply["entries"]], [None, deleted_job])
+        reply = self.call_api("POST", "/v1/batch/delete", 200, {"ids": []})
+        self.assertEqual(reply, confirmation | {"entries": []})
+
+        self.call_api("POST", "/v1/jobs", 410, SMALL_PUZZLE, headers, node=2, wait=60)
+        self.call_api("GET", JOB_PATH, 410, id=job_id, wait=60)
+        self.call_api("POST", JOB_PATH + "/cancel", 410, id=job_id)
+        self.call_api("GET", JOB_PATH + "/puzzle", 410, id=job_id)
+        for image in ("start", "solution", "histogram"):
+            self.call_api("GET", JOB_PATH + "/{image}.svg", 410, id=job_id, image=image)
+        submission = {"entries": [{"puzzle": SMALL_PUZZLE, "idempotency_key": "key"}]}
+        ids = {"ids": [job_id]}
+        for operation, body in (("submit", submission), ("get", ids), ("cancel", ids)):
+            [entry] = self.call_api("POST", f"/v1/batch/{operation}", 200, body)["entries"]
+            self.assertEqual((entry["status"], entry["error"]["code"]), (410, "deleted"))
+        records = self.call_api("GET", "/v1/records", 200)["records"]
+        reply = self.call_api("POST", "/v1/records", 200, {"records": records})
+        self.assertEqual(reply, {"imported_count": 0, "deleted_count": 1})
+
     def test_id_prefix_must_be_unique(self):
         entries = [{"puzzle": SMALL_PUZZLE, "tag": "pack"}] * 17
         reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries}, wait=60)

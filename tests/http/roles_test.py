@@ -19,6 +19,7 @@ ROUTES = {
     "POST /v1/jobs": (SMALL_PUZZLE, 403, 202, 202, 202),
     "GET /v1/jobs": (None, 200, 200, 200, 200),
     "GET /v1/jobs/{id}": (None, 200, 200, 404, 200),
+    "DELETE /v1/jobs/{id}": (None, 403, 200, 404, 200),
     "POST /v1/jobs/{id}/cancel": (None, 403, 200, 404, 200),
     "GET /v1/jobs/{id}/puzzle": (None, 200, 200, 404, 200),
     "GET /v1/jobs/{id}/start.svg": (None, 200, 200, 404, 200),
@@ -27,6 +28,7 @@ ROUTES = {
     "POST /v1/batch/submit": ({"entries": [{"puzzle": SMALL_PUZZLE}]}, 403, 200, 200, 200),
     "POST /v1/batch/get": (JOB_IDS, 200, 200, 200, 200),
     "POST /v1/batch/cancel": (JOB_IDS, 403, 200, 200, 200),
+    "POST /v1/batch/delete": (JOB_IDS, 403, 200, 200, 200),
     "POST /v1/check": (SMALL_PUZZLE, 200, 200, 200, 200),
     "POST /v1/generate": (LOT_ATTEMPT | {"version": "VERSION"}, 403, 200, 200, 200),
     "GET /v1/records": (None, 200, 200, 200, 200),
@@ -100,10 +102,14 @@ class RolesTest(ClusterTestCase):
         complete_id = self.submit_as("alice")["id"]
         running_id = self.submit_as("alice", LARGE_PUZZLE.read_text(), wait=0)["id"]
         admin_id = self.submit_as("adam")["id"]
+        deleted_id = self.submit_as("alice")["id"]
+        with self.use_token("alice"):
+            self.call_api("DELETE", JOB_PATH, 200, id=deleted_id)
+            self.call_api("GET", JOB_PATH, 410, id=deleted_id[:8], node=2)
         for route, (body, *_) in ROUTES.items():
             if "{id}" not in route and body != JOB_IDS:
                 continue
-            for job_id in (complete_id, running_id, admin_id):
+            for job_id in (complete_id, running_id, admin_id, deleted_id):
                 for length in (8, 64):
                     self.assertEqual(
                         self.call_route("bob", route, job_id[:length]),

@@ -187,6 +187,28 @@ class JobTest(PageTest):
         self.browser.wait_for_value(lambda: self.browser.run_script(script), "#b0a99b")
         self.browser.save_screenshot("dark")
 
+    def test_deleted_job_leaves_its_view_the_list_and_its_link(self):
+        browser = self.browser
+        [job_id] = self.submit_files(LARGE_PUZZLE)
+        self.open_job(job_id, "running")
+        name = browser.get_text("#job-name")
+        browser.click_element("#delete-job")
+        browser.driver.switch_to.alert.dismiss()
+        self.assertEqual(len(self.list_jobs()), 1)
+        browser.click_element("#delete-job")
+        browser.driver.switch_to.alert.accept()
+        browser.wait_for_text("#erasure-status", "Every machine has erased it.")
+        browser.wait_for_text("#job-list-status", "No jobs.")
+        self.assertNotIn(name, browser.get_text("body") + browser.driver.title)
+
+        browser.driver.refresh()
+        browser.wait_for_text("#job-state", "deleted")
+        self.rewrite_replies(job_id, r'nodes":\[', 'nodes":[2')
+        browser.click_element("#check-erasure")
+        browser.wait_for_text("#erasure-status", "may still be in the files of node 2")
+        self.open_job(*self.submit_files(HUARONG_DAO))
+        self.assertNotIn("deleted", browser.get_text("#job-view"))
+
 
 if __name__ == "__main__":
     run_tests()

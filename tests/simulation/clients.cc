@@ -4,10 +4,24 @@
 
 #include <algorithm>
 #include <numeric>
+#include <type_traits>
 
 #include "jobs/job_record.h"
+#include "tests/simulation/deletion_check.h"
 
 namespace neroli::simulation {
+namespace {
+
+const Job& get_deleted_job() {
+  static const Job kJob = [] {
+    Job job;
+    job.is_deleted = true;
+    return job;
+  }();
+  return kJob;
+}
+
+}  // namespace
 
 Clients::Clients(Cluster& cluster, const Scenario& scenario)
     : cluster_(cluster), scenario_(scenario), random_(cluster.simulator.get_random()) {
@@ -73,6 +87,8 @@ void Clients::send_random_request(NodeId node_id) {
       random_.draw_boolean(0.5) ? jobs_.size() - 1 : random_.draw_integer(0, jobs_.size() - 1);
   if (random_.draw_boolean(jobs_[index].reported_state == RecordState::kAbsent ? 0.5 : 0.1)) {
     submit_jobs(node_id, {index});
+  } else if (scenario_.deletes_jobs && random_.draw_boolean(0.03)) {
+    delete_jobs(node_id, random_.draw_boolean(0.8) ? JobIndices{index} : JobIndices{});
   } else if (random_.draw_boolean(0.01)) {
     cancel_job(node_id, index);
   } else if (draw_import()) {
@@ -129,8 +145,9 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
                                               const JobFinder<Value>& find_job) {
   std::vector<ReportedState> states_at_request;
   for (const std::size_t index : indices) {
-    states_at_request.push_back(
-        {jobs_[index].reported_state, jobs_[index].solution_report_time.has_value()});
+    states_at_request.push_back({jobs_[index].reported_state,
+                                 jobs_[index].solution_report_time.has_value(),
+                                 jobs_[index].confirmations.contains(node_id)});
   }
   const std::uint64_t request_id = next_request_id_++;
   pending_requests_[request_id] = {node_id, cluster_.simulator.get_environment(node_id).boot_id};
@@ -139,7 +156,8 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
                          "interface: a callback runs twice on node {}", node_id);
     const bool is_fault_free = scenario_.fault_kinds.empty();
     const auto* error = std::get_if<ServiceError>(&result);
-    if (error && error->code != ServiceErrorCode::kNotFound) {
+    const bool is_deleted = error && error->code == ServiceErrorCode::kDeleted;
+    if (error && error->code != ServiceErrorCode::kNotFound && !is_deleted) {
       ++unavailable_count_;
       spdlog::debug("CLIENT gets from node {}: {}", node_id, error->message);
       return cluster_.expect_true(error->code == ServiceErrorCode::kUnavailable && !is_fault_free,
@@ -148,6 +166,8 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
     for (std::size_t position = 0; position < indices.size(); ++position) {
       TrackedJob& job = jobs_[indices[position]];
       const Job* reply = error ? nullptr : find_job(std::get<Value>(result), position);
+      if (is_deleted) reply = &get_deleted_job();
+      if (std::is_same_v<Value, JobPage> && reply == nullptr && job.is_deletion_requested) continue;
       spdlog::debug("CLIENT gets from node {}: {} state={} driver={} depth={} {}", node_id,
                     job.submission.name, reply ? static_cast<int>(reply->state) : -1,
                     reply && reply->driver_id ? static_cast<int>(*reply->driver_id) : -1,
@@ -202,6 +222,36 @@ void Clients::cancel_job(NodeId node_id, std::size_t index) {
                              job.name);
         return &job;
       }));
+}
+
+void Clients::delete_jobs(NodeId node_id, const JobIndices& indices) {
+  std::vector<std::string> ids;
+  for (const std::size_t index : indices) {
+    spdlog::info("CLIENT deletes {} on node {}", jobs_[index].submission.name, node_id);
+    jobs_[index].is_deletion_requested = true;
+    ids.push_back(jobs_[index].id);
+  }
+  JobIndices covered_indices = indices;
+  for (std::size_t index = 0; indices.empty() && index < jobs_.size(); ++index) {
+    if (jobs_[index].reported_state == RecordState::kDeleted) covered_indices.push_back(index);
+  }
+  const auto check_states =
+      start_request<Deletion>(node_id, indices, [](const Deletion& deletion, std::size_t position) {
+        return deletion.is_deleted.at(position) ? &get_deleted_job() : nullptr;
+      });
+  cluster_.get_service(node_id).delete_jobs(
+      ids, /*max_bytes=*/SIZE_MAX,
+      [=, this, boot_ids = list_boot_ids(cluster_),
+       request_time = cluster_.simulator.get_time()](const ServiceResult<Deletion>& result) {
+        check_states(result);
+        const auto* deletion = std::get_if<Deletion>(&result);
+        if (deletion == nullptr || std::ranges::count(deletion->is_deleted, false) > 0) return;
+        cluster_.expect_true(
+            !scenario_.fault_kinds.empty() || deletion->unconfirmed_node_ids.empty(),
+            "deletion: a node does not confirm without a fault");
+        for (const std::size_t index : covered_indices)
+          record_confirmations(cluster_, *deletion, boot_ids, request_time, jobs_[index]);
+      });
 }
 
 // Imports the unfinished job from a backup of another cluster.

@@ -11,8 +11,8 @@
 
 namespace neroli::simulation {
 
-// Concurrent clients that submit, resubmit, import, read, list and cancel jobs through random
-// nodes. Every reply goes through check_reply.
+// Concurrent clients that submit, resubmit, import, read, list, cancel and delete jobs through
+// random nodes. Every reply goes through check_reply.
 class Clients {
  public:
   // Starts the clients.
@@ -45,6 +45,8 @@ class Clients {
   void read_jobs(NodeId node_id, const JobIndices& indices, Duration wait_timeout);
   void list_jobs(NodeId node_id);
   void cancel_job(NodeId node_id, std::size_t index);
+  // Without indices, it asks for the confirmation of all earlier deletions.
+  void delete_jobs(NodeId node_id, const JobIndices& indices);
   void import_job(NodeId node_id, std::size_t index);
   [[nodiscard]] JobIndices list_job_indices() const;
 

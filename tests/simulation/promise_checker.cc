@@ -7,12 +7,14 @@
 
 #include "jobs/job_record.h"
 #include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/deletion_check.h"
 
 namespace neroli::simulation {
 namespace {
 
 RecordState get_record_state(const Job* reply) {
   if (reply == nullptr) return RecordState::kAbsent;
+  if (reply->is_deleted) return RecordState::kDeleted;
   switch (reply->state) {
     case JobState::kComplete:
       return RecordState::kComplete;
@@ -153,10 +155,18 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, Reported
                  const Job* reply) {
   const std::string& name = job.submission.name;
   const RecordState state = get_record_state(reply);
-  cluster.expect_true(state >= at_request.state, "monotonicity: {} has state={} after state={}",
-                      name, static_cast<int>(state), static_cast<int>(at_request.state));
+  // A node that has missed a deletion can still show the result.
+  const bool is_stale_result = state == RecordState::kComplete && !at_request.is_erased;
+  cluster.expect_true(state >= at_request.state || is_stale_result,
+                      "monotonicity: {} has state={} after state={}", name, static_cast<int>(state),
+                      static_cast<int>(at_request.state));
   job.record_report(state, cluster.simulator.get_time());
   if (reply == nullptr) return;
+  if (reply->is_deleted) {
+    cluster.expect_true(job.is_deletion_requested, "state: {} is deleted without a request", name);
+    if (job.deletion_boot_ids.empty()) job.deletion_boot_ids = list_boot_ids(cluster);
+    return check_durability(cluster, job);
+  }
 
   cluster.expect_true(reply->id == job.id && reply->options == job.submission.options &&
                           reply->canonical_puzzle == job.submission.canonical_puzzle,

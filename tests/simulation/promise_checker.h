@@ -1,9 +1,11 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "tests/simulation/cluster.h"
 #include "tests/simulation/puzzle_pool.h"
@@ -23,6 +25,14 @@ struct TrackedJob {
   std::optional<Duration> solution_report_time{};     // When a reply first showed proven_solution.
   std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
+  bool is_deletion_requested = false;
+  std::vector<BootId> deletion_boot_ids{};  // Of the nodes, when a reply first showed the deletion.
+  struct Confirmation {
+    BootId boot_id = 0;
+    Duration time{};
+  };
+  std::map<NodeId, Confirmation> confirmations{};  // Both fields are those at the request.
+
   void record_report(RecordState state, Duration time) {
     if (state <= reported_state) return;
     reported_state = state;
@@ -35,6 +45,7 @@ struct TrackedJob {
 struct ReportedState {
   RecordState state = RecordState::kAbsent;
   bool has_solution = false;
+  bool is_erased = false;  // The requested node has confirmed the job's deletion.
 };
 
 // Returns the nodes whose store has job.reported_state or a higher one.

@@ -69,6 +69,7 @@ struct Scenario {
   std::size_t max_job_count = 1;
   Duration workload_duration{};
   bool imports_conflicting_results = false;
+  bool deletes_jobs = false;
   bool has_bounded_searches = false;  // Jobs force them, or change to them.
 
   // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.

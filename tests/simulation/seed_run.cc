@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "tests/simulation/clients.h"
 #include "tests/simulation/conflicting_results.h"
+#include "tests/simulation/deletion_check.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/worker_faults.h"
 
@@ -64,7 +65,10 @@ class SeedRun {
     for (Duration elapsed{}; elapsed < scenario_.workload_duration; elapsed += 50ms) {
       run_for(50ms);
       injector.get_budget().release_recovered_nodes();
-      for (const TrackedJob& job : clients.get_jobs()) check_durability(cluster_, job);
+      for (const TrackedJob& job : clients.get_jobs()) {
+        check_durability(cluster_, job);
+        check_erasure(cluster_, job);
+      }
     }
 
     spdlog::info("PHASE: no new faults");
@@ -91,6 +95,7 @@ class SeedRun {
     cluster_.stale_nodes.clear();
     check_final_reads(clients);
     check_idle_nodes(conflicts);
+    for (const TrackedJob& job : clients.get_jobs()) check_erasure(cluster_, job);
     if (scenario_.fault_kinds.empty()) check_search_count(clients.get_jobs().size());
     // The recovery from a stall must not hide a deadlock of the protocol.
     cluster_.expect_true(count_stalled_attempts() == earlier_stall_count,

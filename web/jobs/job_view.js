@@ -14,6 +14,7 @@ import { formatCount, formatQuantity } from "../common/format.js";
 import { replaceOptionNames } from "../common/option_titles.js";
 import { Histogram } from "./histogram.js";
 import { getHardestPuzzle, resetJobActions, showJobActions } from "./job_actions.js";
+import { bindJobDeletion } from "./job_deletion.js";
 import {
   estimateProgressFraction,
   getProvenSolution,
@@ -138,12 +139,28 @@ function resetView(jobId) {
   getElement("job-name").textContent = `Job ${jobId}`;
   getElement("job-link").href = `#/jobs/${jobId}`;
   for (const id of ["job-state", "job-request-error"]) getElement(id).replaceChildren();
-  getElement("job-panels").hidden = true;
+  for (const id of ["job-panels", "job-deleted"]) getElement(id).hidden = true;
+}
+
+function showDeletedJob(jobId) {
+  resetView(jobId);
+  document.title = "Deleted job - neroli";
+  getElement("job-state").className = "badge";
+  updateText(getElement("job-state"), "deleted");
+  getElement("job-deleted").hidden = false;
+  getElement("play-dialog").close();
 }
 
 // Shows the job and updates it until it ends or `signal` aborts.
-export function watchJob(signal, jobId) {
+export function watchJob(viewSignal, jobId) {
   resetView(jobId);
+  const deletionController = new AbortController();
+  const signal = AbortSignal.any([viewSignal, deletionController.signal]);
+  const handleDeletion = () => {
+    deletionController.abort();
+    showDeletedJob(jobId);
+  };
+  bindJobDeletion(viewSignal, jobId, handleDeletion);
   signal.addEventListener("abort", pauseReplay);
   signal.addEventListener("abort", resetJobActions);
   let puzzle = null;
@@ -165,6 +182,9 @@ export function watchJob(signal, jobId) {
     loadedReplayKey = replayKey;
     return !isActiveJob(job);
   };
-  const showError = (error) => updateText(getElement("job-request-error"), error.message);
+  const showError = (error) =>
+    error.status === 410
+      ? handleDeletion()
+      : updateText(getElement("job-request-error"), error.message);
   poll({ signal, intervalMs: 400, update, showError });
 }

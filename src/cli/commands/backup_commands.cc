@@ -14,13 +14,12 @@
 #include "cli/commands/job_support.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
-#include "jobs/job_record.h"
+#include "jobs/tombstone.h"
 
 namespace neroli::cli {
 namespace {
 
 using client::Json;
-using RefusalHandler = client::JobClient::RefusalHandler;
 
 constexpr std::size_t kMaxBatchRecordCount = 1000;
 // A node waits 30 s for a body, also on a slow link.
@@ -85,8 +84,15 @@ class ImportTally {
     ++refusal_count_;
   }
 
+  void import_records(const Options& options, std::span<const Json> lines) {
+    deleted_count_ += connect_to_cluster(options).import_records(
+        lines, std::bind_front(&ImportTally::report_refusal, this));
+  }
+
   [[nodiscard]] ExitStatus print_summary() const {
-    fmt::print(stderr, "Imported {} jobs.\n", job_count_.load());
+    fmt::print(stderr, "Imported {} jobs.\n", job_count_ - deleted_count_);
+    if (deleted_count_ > 0)
+      fmt::print(stderr, "{} deleted jobs stay deleted.\n", deleted_count_.load());
     if (refusal_count_ == 0) return ExitStatus::kSuccess;
     print_error(fmt::format("{} records are not imported", refusal_count_.load()));
     return ExitStatus::kFailure;
@@ -98,24 +104,24 @@ class ImportTally {
   }
 
   std::atomic<std::size_t> job_count_ = 0;
+  std::atomic<std::size_t> deleted_count_ = 0;
   std::atomic<std::size_t> refusal_count_ = 0;
 };
 
 // A node can lack the memory for a large record, which must not keep back the other records.
-void import_large_record(const Options& options, const Json& line,
-                         const RefusalHandler& report_refusal) {
+void import_large_record(const Options& options, const Json& line, ImportTally& tally) {
   if (line.get_ref<const std::string&>().size() > 2 * kMaxImportedRecordBytes) {
-    return report_refusal(line, fmt::format("it exceeds {} MiB", kMaxImportedRecordBytes >> 20));
+    return tally.report_refusal(line,
+                                fmt::format("it exceeds {} MiB", kMaxImportedRecordBytes >> 20));
   }
   try {
-    connect_to_cluster(options).import_records({&line, 1}, report_refusal);
+    tally.import_records(options, {&line, 1});
   } catch (const client::UnavailableError& error) {
-    report_refusal(line, error.what());
+    tally.report_refusal(line, error.what());
   }
 }
 
-void import_backup_records(const Options& options, BackupReader& backup,
-                           const RefusalHandler& report_refusal) {
+void import_backup_records(const Options& options, BackupReader& backup, ImportTally& tally) {
   const auto is_large = [](const Json& line) {
     return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
   };
@@ -123,12 +129,12 @@ void import_backup_records(const Options& options, BackupReader& backup,
   process_record_batches(backup, kImportConnectionCount, "imported",
                          [&](std::vector<Json> records) {
                            if (std::erase_if(records, is_large) > 0) has_large_record = true;
-                           connect_to_cluster(options).import_records(records, report_refusal);
+                           tally.import_records(options, records);
                          });
   if (!has_large_record) return;
   backup.visit_records([&](std::string record) {
     if (const Json line = std::move(record); is_large(line))
-      import_large_record(options, line, report_refusal);
+      import_large_record(options, line, tally);
   });
 }
 
@@ -137,17 +143,19 @@ void import_backup_records(const Options& options, BackupReader& backup,
 ExitStatus run_export(const Options& options) {
   client::JobClient client = connect_to_cluster(options);
   check_output_is_no_input(options, options.path);
-  std::size_t record_count = 0;
+  std::size_t job_count = 0;
+  std::size_t deleted_count = 0;
   const auto write_backup = [&](const ByteSink& write_bytes) {
     BackupWriter backup(write_bytes);
     client.export_records([&](const Json& record) {
       const auto& line = record.get_ref<const std::string&>();
       backup.add_record(line);
-      if (!parse_exported_record(line)->summary.is_solution_record) ++record_count;
+      const Record parsed = parse_exported_record(line);
+      if (!parsed->summary.is_solution_record) ++(is_tombstone(parsed) ? deleted_count : job_count);
       return true;
     });
-    // A cluster deletes no job, so it is another one, or it has lost its data.
-    if (record_count == 0) require_no_backup_records(options.path);
+    // Even a deleted job has a record, so this is another cluster, or it has lost its data.
+    if (job_count + deleted_count == 0) require_no_backup_records(options.path);
     backup.finish_backup();
   };
   if (options.path.empty()) {
@@ -155,7 +163,7 @@ ExitStatus run_export(const Options& options) {
   } else {
     replace_file(options.path, write_backup, kSecretFileMode);
   }
-  fmt::print(stderr, "Exported {} jobs.\n", record_count);
+  fmt::print(stderr, "Exported {} jobs.\n", job_count);
   return ExitStatus::kSuccess;
 }
 
@@ -169,7 +177,7 @@ ExitStatus run_import(const Options& options) {
       "checked", [&](const std::vector<Json>& records) {
         for (const Json& line : records) tally.count_record(line);
       });
-  import_backup_records(options, backup, std::bind_front(&ImportTally::report_refusal, &tally));
+  import_backup_records(options, backup, tally);
   return tally.print_summary();
 }
 

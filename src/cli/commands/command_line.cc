@@ -232,7 +232,8 @@ class CommandLineParser {
       app->add_option("--priority", options_.priority, "The job's share of a busy cluster")
           ->check(CLI::IsMember(
               std::vector<std::string>(kJobPriorityNames.begin(), kJobPriorityNames.end())));
-      app->add_option("--tag", options_.tag, "A label by which `jobs` and `cancel` select")
+      app->add_option("--tag", options_.tag,
+                      "A label by which `jobs`, `cancel` and `delete` select")
           ->check(check_not_empty)
           ->check(check_utf8);
       app->add_option("--idempotency-key", options_.idempotency_key,
@@ -456,6 +457,15 @@ class CommandLineParser {
         cancel.add_option("ID", options_.job_ids, "Job IDs or unique prefixes")->check(check_utf8);
     for (CLI::Option* option : add_filter_options(cancel)) id_option->excludes(option);
     add_json_flag(cancel);
+    CLI::App& deletion =
+        add_client_command("delete", run_delete, "Erase jobs from every machine, permanently");
+    CLI::Option* tag_option = deletion.add_option("--tag", options_.tag, "All jobs with this tag")
+                                  ->check(check_not_empty)
+                                  ->check(check_utf8);
+    deletion.add_option("ID", options_.job_ids, "Job IDs or unique prefixes")
+        ->check(check_utf8)
+        ->excludes(tag_option);
+    add_json_flag(deletion);
     for (CLI::App* app : {&status, &result}) {
       app->add_option("ID", options_.job_id, "The job ID or a unique prefix")->required();
       add_json_flag(*app);

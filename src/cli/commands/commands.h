@@ -33,6 +33,9 @@ ExitStatus run_status(const Options& options);
 ExitStatus run_result(const Options& options);
 ExitStatus run_cancel(const Options& options);
 
+// delete_command.cc
+ExitStatus run_delete(const Options& options);
+
 // backup_commands.cc
 ExitStatus run_export(const Options& options);
 ExitStatus run_import(const Options& options);

@@ -74,6 +74,7 @@ ExitStatus run_result(const Options& options) {
   client::JobReply reply;
   reply.job = client.get_job(options.job_id);
   if (options.waits) wait_with_progress(client, {&reply, 1}, [](std::size_t) {});
+  if (reply.status == client::kStatusDeleted) throw client::DeletedJobError(reply.error);
   if (reply.job.is_null()) throw client::UnavailableError(reply.error);
   const Json& job = reply.job;
   if (options.output_format == OutputFormat::kJson) fmt::print("{}", format_json_line(job));

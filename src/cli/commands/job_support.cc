@@ -17,6 +17,7 @@
 #include "cli/launch/launch_settings.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
+#include "jobs/job_record.h"
 #include "node/api_tokens.h"
 #include "node/data_directory.h"
 #include "puzzle/canonical_form.h"
@@ -260,6 +261,10 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
         describe_job_state(job), job.at("name").get<std::string>()));
   };
   client.wait_for_jobs(replies, milliseconds(is_progress_visible() ? 250 : 2000), on_update);
+}
+
+std::string format_duplicate_check_tag(std::string_view tag) {
+  return fmt::format("duplicate-check-{:016x}", compute_record_digest(tag));
 }
 
 }  // namespace neroli::cli

@@ -70,4 +70,8 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
                         const std::function<void(std::size_t)>& on_ended,
                         const PackProgress& pack = {});
 
+// Returns the tag of the jobs that compare the cards of the pack `tag`. That one lists each card
+// once, and `delete --tag` deletes both.
+std::string format_duplicate_check_tag(std::string_view tag);
+
 }  // namespace neroli::cli

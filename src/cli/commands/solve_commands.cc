@@ -56,6 +56,10 @@ class OutcomePrinter {
       exit_status_ = std::max(exit_status_, ExitStatus::kBadInput);
       return create_error_row(entry, "invalid", format_diagnostic(*entry.error));
     }
+    if (reply.status == client::kStatusDeleted) {
+      report_error(entry, reply.error, ExitStatus::kFailure);
+      return create_error_row(entry, "deleted", reply.error);
+    }
     if (reply.job.is_null()) {
       const bool is_unknown = client::is_retryable_status(reply.status);
       report_error(entry, reply.error,
@@ -164,7 +168,7 @@ class PackPipeline {
     options.analyzes = true;
     options.finds_hardest_start = false;
     options.method = "auto";
-    options.tag.clear();  // The tag lists each card once.
+    if (!options.tag.empty()) options.tag = format_duplicate_check_tag(options.tag);
     std::vector<JobReply> replies = submit_entries(session_.get_client(), entries, options);
     wait_with_progress(session_.get_client(), replies, [&](std::size_t index) {
       checker_.check_duplicate(entries[index], replies[index].job);

@@ -20,6 +20,8 @@ constexpr std::chrono::seconds kQueryTimeout{2};
 bool is_job_ended(client::JobClient& client, const std::string& job_id) {
   try {
     return !client::is_pending_job(client.get_job(job_id));
+  } catch (const client::DeletedJobError&) {
+    return true;
   } catch (const InputError&) {
     return false;  // The cluster lacks the job, or refuses the token.
   }

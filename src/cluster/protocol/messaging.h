@@ -91,6 +91,7 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   encoded.set_max_count(page.max_count);
   encoded.set_tag(page.query.tag);
   encoded.set_owner(page.query.owner);
+  encoded.set_includes_deleted(page.query.includes_deleted);
   encoded.set_name_part(page.query.name_part);
   encoded.set_states(page.query.states.to_ulong());
   encoded.set_order(static_cast<std::uint32_t>(page.query.order));
@@ -105,7 +106,8 @@ inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
   return {JobQuery{encoded.tag(), encoded.name_part(), encoded.states(),
                    static_cast<JobOrder>(encoded.order()), encoded.is_descending(),
                    encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr,
-                   encoded.min_submitted_at_us(), encoded.max_submitted_at_us(), encoded.owner()},
+                   encoded.min_submitted_at_us(), encoded.max_submitted_at_us(), encoded.owner(),
+                   encoded.includes_deleted()},
           encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
                                      : std::nullopt,
           std::max(encoded.max_count(), 1U)};

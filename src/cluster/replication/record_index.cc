@@ -6,6 +6,8 @@
 #include <boost/endian/conversion.hpp>
 #include <utility>
 
+#include "jobs/tombstone.h"
+
 namespace neroli {
 namespace {
 
@@ -122,6 +124,11 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   }
   bucket_digests_[get_bucket(record.id)] ^= previous.digest ^ record.version.digest;
   root_digest_ ^= previous.digest ^ record.version.digest;
+  if (record.version.state == RecordState::kDeleted && previous.state != RecordState::kDeleted) {
+    has_tombstone_ = true;
+    deletion_digest_ ^= compute_record_digest(encode_job_id(record.id));
+  }
+  has_quarantine_ |= is_quarantined(record.version);
   if (previous.state == RecordState::kQuarantined) --quarantined_count_;
   if (record.version.state == RecordState::kQuarantined) {
     ++quarantined_count_;

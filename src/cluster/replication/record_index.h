@@ -41,6 +41,9 @@ class RecordIndex {
   // Returns the allocated size of the entries.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_quarantined_count() const { return quarantined_count_; }
+  // Also true if such a record was deleted.
+  [[nodiscard]] bool has_quarantine() const { return has_quarantine_; }
+  [[nodiscard]] bool has_tombstone() const { return has_tombstone_; }
   // Returns true if this index has every version of `other`, or a higher one.
   [[nodiscard]] bool contains_versions(const RecordIndex& other) const;
 
@@ -51,6 +54,8 @@ class RecordIndex {
   [[nodiscard]] std::uint64_t get_root_digest() const { return root_digest_; }
   // Returns a digest of the IDs of the jobs, whatever their versions.
   [[nodiscard]] std::uint64_t get_job_id_digest() const { return job_id_digest_; }
+  // Returns a digest of the IDs of the tombstones.
+  [[nodiscard]] std::uint64_t get_deletion_digest() const { return deletion_digest_; }
   [[nodiscard]] const std::array<std::uint64_t, kBucketCount>& get_bucket_digests() const {
     return bucket_digests_;
   }
@@ -109,7 +114,10 @@ class RecordIndex {
   std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
   std::uint64_t root_digest_ = 0;
   std::uint64_t job_id_digest_ = 0;
+  std::uint64_t deletion_digest_ = 0;
   std::size_t quarantined_count_ = 0;
+  bool has_quarantine_ = false;
+  bool has_tombstone_ = false;
 };
 
 }  // namespace neroli

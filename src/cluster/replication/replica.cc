@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -192,6 +193,9 @@ bool Replica::is_job_ended(const JobId& id) const {
 }
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
+  for (std::size_t index = records.size(); index-- > 0;) {
+    if (is_tombstone(records[index])) records.push_back(create_paired_tombstone(*records[index]));
+  }
   for (const Record& record : records) {
     queued_bytes_ += record->bytes.size() + sizeof(StoredRecord);
     if (record->version > get_stored_version(record->id)) {

@@ -96,12 +96,16 @@ class Replica {
   // Also true for a record that has arrived but is not synced, because the disk may be full of
   // that job's files. If the record is dropped, that holds until the next catch-up.
   [[nodiscard]] bool is_job_ended(const JobId& id) const;
+  [[nodiscard]] bool is_job_deleted(const JobId& id) const {
+    return get_stored_version(id).state == RecordState::kDeleted;
+  }
   void mark_committed(const JobId& id, const RecordVersion& version) {
     index_.mark_committed(id, version);
   }
 
   // Passes true once every record, or a higher one, is synced. A failed write is retried, but only
   // with 1 MiB of the records of ended jobs: the next catch-up fetches the others.
+  // A tombstone is written together with its paired one, and erases what they replace.
   // Precondition: has_index().
   void merge_records(std::vector<Record> records, SyncCallback callback);
   // True if the records that wait for the current write take their share of the memory.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "cluster/replication/record_exchange.h"
 
 namespace neroli {
@@ -87,14 +88,27 @@ bool Replicator::is_final(const Proposal& proposal) const {
 void Replicator::answer_locally(std::vector<Item> items) {
   if (items.empty()) return;
   std::vector<JobId> ids;
-  ids.reserve(items.size());
-  for (const Item& item : items) ids.push_back(item.proposal.id);
-  context_.replica.read_records(
-      ids, [items = std::move(items)](const std::optional<std::vector<Record>>& records) {
-        for (std::size_t index = 0; index < items.size(); ++index) {
-          records ? finish_item(items[index], (*records)[index]) : fail_item(items[index]);
-        }
-      });
+  std::vector<RecordState> states;
+  for (const Item& item : items) {
+    ids.push_back(item.proposal.id);
+    states.push_back(context_.replica.get_stored_version(item.proposal.id).state);
+  }
+  context_.replica.read_records(ids, [this, items = std::move(items), states = std::move(states)](
+                                         const std::optional<std::vector<Record>>& records) {
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      if (!records) {
+        fail_item(items[index]);
+      } else if (const Record& record = (*records)[index]; record->version.state == states[index]) {
+        finish_item(items[index], record);
+      } else {
+        // A write that preceded the read has stored a tombstone or a quarantine, which need not be
+        // committed.
+        record_probe("records_local_read_overtaken");
+        queue_.emplace_back(items[index]).proposal.needs_round = true;
+        schedule_batch(items[index].due_time);
+      }
+    }
+  });
 }
 
 void Replicator::schedule_batch(TimePoint due_time) {

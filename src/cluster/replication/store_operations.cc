@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -84,6 +85,8 @@ StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_byte
   contents.state.has_complete_history =
       matches_note({contents.index.get_root_digest(), contents.state.boot_table.compute_digest()},
                    store.read_note());
+  // The last process can have stopped between a tombstone and this call.
+  store.erase_free_space();
   return contents;
 }
 
@@ -123,14 +126,16 @@ std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& up
   StoreDigests new_digests = old_digests.value_or(StoreDigests{});
   if (update.state) new_digests.boot_digest = update.state->boot_table.compute_digest();
   std::vector<StoredRecord> rows;
+  bool has_tombstone = false;
   for (const auto& [id, merge] : update.merges) {
     Record record = merge.record;
-    if (merge.stored_version.state == RecordState::kComplete) {
+    if (is_result_state(merge.stored_version.state)) {
       record = merge_record_pair(record,
                                  read_indexed_records(store, {{id, merge.stored_version}}).front());
     }
     if (record->version <= merge.stored_version) continue;
     rows.push_back(*record);
+    has_tombstone |= is_tombstone(record);
     new_digests.root_digest ^= merge.stored_version.digest ^ record->version.digest;
   }
   // Jobs end in about the order of their submission, so their later writes then share pages.
@@ -139,6 +144,7 @@ std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& up
   if (update.state) store.write_replica_state(encode_replica_state(*update.state));
   for (const JobId& id : update.erased_ids) store.erase_record(id);
   if (!rows.empty()) store.write_records(rows);
+  if (has_tombstone) store.erase_free_space();
   if (old_digests) store.write_note(encode_note({new_digests, new_digests}));
   return rows;
 }

@@ -11,6 +11,7 @@
 #include "cluster/replication/catch_up.h"
 #include "jobs/awaited_nodes.h"
 #include "jobs/record_import.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -178,7 +179,9 @@ void Admission::verify_sources(const std::shared_ptr<Batch>& batch) {
     if (!records) return batch->callback(create_unavailable_error(context_));
     auto record = records->begin();
     for (Record& source : batch->stored_results) {
-      if (source && get_version(*record++).state == RecordState::kQuarantined) source = nullptr;
+      if (!source) continue;
+      if (is_quarantined(get_version(*record)) || is_tombstone(*record)) source = nullptr;
+      ++record;
     }
     choose_drivers();
   });

@@ -42,7 +42,9 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
     *complete_fields.mutable_outcome() = encode_outcome(outcome);
     return encode_reusable_record(std::move(complete_fields), validator);
   } catch (const InputError& error) {
-    spdlog::error("job {} fails: {}", format_job_id(decode_job_id(fields.id())), error.what());
+    // The cause can quote the puzzle, which a deletion could not erase from the log.
+    spdlog::error("job {} fails: its result is invalid or too large; see its error",
+                  format_job_id(decode_job_id(fields.id())));
     fields.set_error(error.what());
     set_last_progress(progress, fields);
     return encode_record(std::move(fields), RecordState::kFailed);
@@ -64,8 +66,9 @@ Record create_solution_record(const StoredRecord& job_record, const std::vector<
                 *fields.mutable_outcome()->mutable_result());
   try {
     return encode_reusable_record(std::move(fields), validator);
-  } catch (const InputError& error) {
-    spdlog::error("job {} gets no proven_solution: {}", format_job_id(job_record.id), error.what());
+  } catch (const InputError&) {
+    spdlog::error("job {} gets no proven_solution: it is invalid or too large",
+                  format_job_id(job_record.id));
     return nullptr;
   }
 }

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/scheduling/outcome_record.h"
 #include "jobs/outcome_codec.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -75,7 +76,7 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   }
   if (found == jobs_.end()) return;
   DrivenJob& job = found->second;
-  if (job.solution_timer) commit_solution(job);
+  if (job.solution_timer && !is_tombstone(record)) commit_solution(job);
   if (record->version.state == RecordState::kCancelled) correct_cancellation(*record);
   const bool is_running = job.state == DriverState::kRunning;
   set_state(job, DriverState::kCommitting);
@@ -192,10 +193,6 @@ void Scheduler::start_job(DrivenJob& job) {
                          .owner = fields.owner()});
 }
 
-void Scheduler::hand_over_searches(std::function<void()> completion) {
-  search_->hand_over_searches(std::move(completion));
-}
-
 // An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
 void Scheduler::estimate_queued_job() {
   const auto is_large = [this](const JobId& id) {
@@ -288,6 +285,11 @@ void Scheduler::request_successor(const JobId& id, HandoverRequest handover) {
 bool Scheduler::is_job_ended(const std::string& job_id) {
   const std::optional<JobId> id = parse_job_id(job_id);
   return id && context_.replica.is_job_ended(*id);
+}
+
+bool Scheduler::is_job_deleted(const std::string& job_id) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  return id && context_.replica.is_job_deleted(*id);
 }
 
 std::optional<DriverState> Scheduler::get_driver_state(const std::string& job_id) {

@@ -36,7 +36,7 @@ class Scheduler final : public SearchHost {
   // From the end of a search until its outcome is merged, returns what it has last returned.
   [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id);
 
-  void hand_over_searches(std::function<void()> completion);
+  MemberService& get_members() { return *search_; }
 
   std::vector<NodeId> list_live_nodes() override;
   bool is_node_ready(NodeId node_id) override;
@@ -48,6 +48,7 @@ class Scheduler final : public SearchHost {
   void replace_driver(const std::string& job_id, NodeId driver_id,
                       std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
+  bool is_job_deleted(const std::string& job_id) override;
   std::optional<DriverState> get_driver_state(const std::string& job_id) override;
   std::optional<NodeId> find_driver_id(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;

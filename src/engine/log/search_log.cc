@@ -31,6 +31,11 @@ std::uint64_t estimate_index_bytes(const LogEntry& entry) {
 bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
 bool is_snapshot(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_SNAPSHOT; }
 
+bool is_log_file(const std::string& name) {
+  const std::string job_id = get_file_job_id(name);
+  return job_id != name && parse_job_id(job_id);
+}
+
 }  // namespace
 
 SearchLog::SearchLog(Environment& environment, const NodeResources& node, std::string job_id,
@@ -526,11 +531,18 @@ std::string get_file_job_id(const std::string& file_name) {
 std::vector<std::string> list_log_files(FileSystem& file_system) {
   std::vector<std::string> names;
   capture_failure([&] { names = file_system.list_files(); });
-  std::erase_if(names, [](const std::string& name) {
-    const std::string job_id = get_file_job_id(name);
-    return job_id == name || !parse_job_id(job_id);
-  });
+  std::erase_if(names, std::not_fn(is_log_file));
   return names;
+}
+
+std::set<std::string> list_file_job_ids(FileSystem& file_system) {
+  std::vector<std::string> names = file_system.list_files();
+  std::ranges::move(file_system.list_removed_files(), std::back_inserter(names));
+  std::set<std::string> job_ids;
+  for (const std::string& name : names) {
+    if (is_log_file(name)) job_ids.insert(get_file_job_id(name));
+  }
+  return job_ids;
 }
 
 std::vector<LogEntry> read_log_files(FileSystem& file_system) {

@@ -168,6 +168,10 @@ std::string get_file_job_id(const std::string& file_name);
 // other file is the user's, and must not be removed. Blocks.
 std::vector<std::string> list_log_files(FileSystem& file_system);
 
+// Returns the jobs of those files, and of the removed ones that are still on the disk. Blocks, and
+// throws StorageError.
+std::set<std::string> list_file_job_ids(FileSystem& file_system);
+
 // Returns the entries of an earlier process, and removes the log files that have none. Blocks.
 std::vector<LogEntry> read_log_files(FileSystem& file_system);
 

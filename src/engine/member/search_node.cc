@@ -383,6 +383,7 @@ void SearchNode::handle_frame(NodeId sender, std::string message, bool is_relaye
 }
 
 void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
+  if (host_.is_job_deleted(call.job_id())) return;
   if (call.has_invite()) {
     answer_invite(origin, call, reply);
   } else if (call.has_leave()) {

@@ -18,7 +18,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kServiceCount = 6;
+constexpr std::size_t kServiceCount = 7;
 // A node holds replies back for at most this long, and answers a call within it in any case.
 constexpr Duration kFlushDelay = milliseconds(40);
 constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;

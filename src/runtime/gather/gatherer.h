@@ -18,7 +18,8 @@ enum class GatherService : std::uint8_t {
   kScheduler,
   kSearch,
   kClaims,
-  kListSnapshots
+  kListSnapshots,
+  kErasure
 };
 
 struct GatherReply {

@@ -1,0 +1,132 @@
+"""`neroli delete`, checked against every byte of the nodes' and workers' directories."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import tomllib
+
+from support import (
+    BINARY,
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    NODE_RESOURCES,
+    PARKING,
+    CommandTest,
+    find_processes,
+    run_tests,
+    wait_until,
+)
+
+MARKER = "embargo"  # In every name, tag and piece label that a test deletes.
+
+
+class DeletionTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.config = self.start_cluster("main", 3)
+        self.environment["NEROLI_CONFIG"] = str(self.config)
+
+    def write_marked_puzzle(self, path):
+        puzzle = tomllib.loads(path.read_text()) | {"name": f"{MARKER} name"}
+        for key in ("start", "goal"):
+            rows = [" ".join(row) for row in puzzle[key].split()]
+            puzzle[key] = [re.sub("([A-Z])", rf"{MARKER}\1", row) for row in rows]
+        return self.write_file(f"puzzles/{path.stem}.json", json.dumps(puzzle))
+
+    def list_remains(self, *job_ids):
+        """Returns the files that have the marker, or the name of one of the jobs."""
+        paths = []
+        for path in [*self.directory.glob("main/**/*"), *self.directory.glob("worker/**/*")]:
+            try:
+                has_marker = path.is_file() and MARKER.encode() in path.read_bytes()
+            except FileNotFoundError:
+                continue
+            if has_marker or any(job_id in path.name for job_id in job_ids):
+                paths.append(str(path.relative_to(self.directory)))
+        return paths
+
+    def start_worker(self):
+        reservation = self.enterContext(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        command = [BINARY, "worker", "--address", f"127.0.0.1:{reservation.getsockname()[1]}"]
+        command += ["--data-dir", self.directory / "worker", *NODE_RESOURCES]
+        log = self.enterContext(self.write_file("worker/log", "").open("w"))
+        worker = subprocess.Popen(map(str, command), env=self.environment, stderr=log)
+        self.addCleanup(self.enterContext(worker).kill)
+
+    def test_tag_leaves_every_file_and_no_backup_revives_it(self):
+        path = self.write_marked_puzzle(HUARONG_DAO)
+        options = ("--tag", f"{MARKER} tag", "--idempotency-key", "key")
+        [kept_job] = self.run_json("solve", PARKING, "--config", self.config)
+        jobs = self.run_json("solve", *[path] * 200, "--config", self.config, *options)
+        self.run_neroli("export", "old.json")
+        self.assertGreaterEqual(len(self.list_remains()), 3)
+
+        deleted_jobs = self.run_json("delete", *options[:2])
+        self.assertEqual(self.list_remains(), [])
+        self.assertLessEqual({job["id"] for job in jobs}, {job["id"] for job in deleted_jobs})
+        self.assertEqual([job["id"] for job in self.run_json("jobs")], [kept_job["id"]])
+        prefix = jobs[0]["id"][:12]
+        self.assertIn("deleted", self.run_neroli("status", prefix, expected_status=2).stderr)
+        self.assertEqual(self.run_neroli("delete", prefix).stdout, f"{jobs[0]['id']}: deleted\n")
+        rows = self.run_json("submit", path, path, *options, expected_status=1)
+        self.assertEqual([row["state"] for row in rows], ["deleted"] * 2)
+
+        summary = f"Imported 1 jobs.\n{len(deleted_jobs)} deleted jobs stay deleted.\n"
+        self.assertEqual(self.run_neroli("import", "old.json").stderr, summary)
+        self.assertEqual(self.run_neroli("export", "new.json").stderr, "Exported 1 jobs.\n")
+        self.assertNotIn(MARKER.encode().hex(), (self.directory / "new.json").read_text())
+        self.assertEqual(self.run_neroli("import", "new.json").stderr, summary)
+        self.assertEqual(self.list_remains(), [])
+
+    def test_running_job_leaves_the_worker_and_a_node_that_was_down(self):
+        self.start_worker()
+        path = self.write_marked_puzzle(LARGE_PUZZLE)
+        [job] = self.run_json("submit", path, "--representation", "positions")
+        wait_until(
+            lambda: len({path.split("/positions/")[0] for path in self.list_files(job)}) == 4,
+            "every machine has a position file",
+        )
+        [process_id] = find_processes(f"{self.config}\0--id\0002\0")
+        os.kill(process_id, signal.SIGKILL)
+        process = self.run_neroli("delete", job["id"], "--json", expected_status=1)
+        self.assertIn("not confirmed by node 2,", process.stderr)
+        self.assertEqual(json.loads(process.stdout)["unconfirmed_nodes"], [2])
+        self.assertEqual({path.split("/")[1] for path in self.list_remains(job["id"])}, {"node-2"})
+
+        self.run_cluster("up", *NODE_RESOURCES)
+        self.assertEqual(self.list_remains(job["id"]), [])
+        self.run_neroli("delete", job["id"])
+
+    def list_files(self, job):
+        return [path for path in self.list_remains(job["id"]) if job["id"] in path]
+
+    def test_repeated_command_reports_a_node_that_is_cut_off(self):
+        path = self.write_marked_puzzle(HUARONG_DAO)
+        self.run_json("solve", path, "--config", self.config, "--tag", MARKER)
+        [process_id] = find_processes(f"{self.config}\0--id\0001\0")
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            for expected_keys in ({"id", "state"}, set()):
+                [reply] = self.run_json("delete", "--tag", MARKER, expected_status=1)
+                self.assertEqual(reply.pop("unconfirmed_nodes"), [1])
+                self.assertEqual(reply.keys(), expected_keys | {"unconfirmed_workers"})
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        wait_until(
+            lambda: self.run_neroli("delete", "--tag", MARKER, expected_status=None).returncode == 0,
+            "every node has confirmed",
+        )
+        self.assertEqual(self.list_remains(), [])
+
+    def test_rejects_bad_arguments(self):
+        for arguments in ((), ("--tag", ""), ("ab", "--tag", "t"), ("f" * 64,), ("",), ("x",)):
+            self.run_neroli("delete", *arguments, expected_status=2)
+
+
+if __name__ == "__main__":
+    run_tests()
