@@ -31,6 +31,14 @@ class BenchTest(CommandTest):
         self.assertEqual(list(medium["beside_seconds"]), ["small-parking"])
         self.assertGreater(small["job_count"], 0)
 
+    def test_measures_failures(self):
+        command = [sys.executable, "-B", REPOSITORY / "bench" / "failures", "--binary", BINARY]
+        command += ["lose-workers", "--workload", "sliding-slide-30m", "--fraction", 0.01]
+        output = self.run_program(*command, "--workers", 1, "--memory", "256MiB").stdout
+        alone, loss = map(json.loads, output.splitlines())
+        self.assertEqual((alone["time_over_alone"], loss["faults"]), (1, 1))
+        self.assertEqual(os.listdir(self.temporary_directory), [])
+
     def run_comparison(self, workload, *arguments, expected_status=0):
         group = f'[[groups]]\nthreads = 1\nworkloads = ["{workload}"]\n'
         cases = self.write_file(
