@@ -86,7 +86,13 @@ void PeerHealth::handle_disconnect(NodeId peer_id) {
     is_awaited = true;
     if (peer.is_disconnected) watch.report_failure(peer_id, PeerFailure::kRefusal);
   });
-  if (is_awaited && !std::exchange(peer.is_disconnected, true)) send_ping(peer_id, peer_id);
+  bool needs_ping = is_awaited && !std::exchange(peer.is_disconnected, true);
+  for (LinkCheck& check : link_checks_) {
+    if (!check.silent_ids.contains(peer_id)) continue;
+    needs_ping |= !check.disconnected_ids.contains(peer_id);
+    check.disconnected_ids.insert(peer_id);
+  }
+  if (needs_ping) send_ping(peer_id, peer_id);
 }
 
 void PeerHealth::send_ping(NodeId peer_id, NodeId first_hop_id) {
@@ -157,7 +163,9 @@ void PeerHealth::check_watch(PeerWatch& watch) {
 
 void PeerHealth::advance_link_checks() {
   for (LinkCheck& check : std::exchange(link_checks_, {})) {
-    if (check.silent_ids.empty() || tick_time_ - check.start_time >= check.timeout) {
+    const auto has_refused = [&](NodeId id) { return check.disconnected_ids.count(id) > 1; };
+    if (std::ranges::all_of(check.silent_ids, has_refused) ||
+        tick_time_ - check.start_time >= check.timeout) {
       check.completion(check.silent_ids);
       continue;
     }

@@ -56,6 +56,7 @@ class PeerHealth {
     Duration start_time{};
     Duration timeout{};
     LinkCheckCompletion completion;
+    std::multiset<NodeId> disconnected_ids = {};  // One element per failed connection.
   };
 
   void handle_message(NodeId sender, const std::string& message);

@@ -64,5 +64,14 @@ TEST_F(PeerHealthTest, LinkCheckFindsALinkThatIsCutInOneDirection) {
   EXPECT_EQ(unreachable_ids, std::set<NodeId>{2});
 }
 
+TEST_F(PeerHealthTest, LinkCheckDoesNotWaitForACrashedPeer) {
+  simulator.crash_node(2);
+  std::set<NodeId> unreachable_ids;
+  health.check_links({1, 2}, 10s,
+                     [&](const std::set<NodeId>& node_ids) { unreachable_ids = node_ids; });
+  simulator.run_for(1s);
+  EXPECT_EQ(unreachable_ids, std::set<NodeId>{2});
+}
+
 }  // namespace
 }  // namespace neroli::simulation
