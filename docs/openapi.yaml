@@ -1102,7 +1102,7 @@ components:
           items: {type: integer}
         useful_worker_count:
           type: integer
-          description: How many workers would shorten the current large jobs. Absent for a designer.
+          description: How many workers the current large jobs would repay. Absent for a designer.
         token:
           type: object
           description: That of the request.

@@ -32,9 +32,10 @@ struct SearchRequest {
 
 // What a job that has outgrown one core asks for.
 struct ShareDemand {
-  std::uint32_t useful_machine_count = 1;  // More machines would not shorten its current depths.
-  std::vector<NodeId> preferred_ids;       // It uses a prefix of these without a new attempt.
-  std::uint64_t min_capacity_bytes = 0;    // A smaller machine cannot hold its tables.
+  std::uint32_t useful_machine_count = 1;    // More machines would not shorten its current depths.
+  std::vector<NodeId> preferred_ids;         // It uses a prefix of these without a new attempt.
+  std::uint64_t min_capacity_bytes = 0;      // A smaller machine cannot hold its tables.
+  std::uint32_t repaying_machine_count = 1;  // Starting more would not repay their set-up.
   bool operator==(const ShareDemand&) const = default;
 };
 

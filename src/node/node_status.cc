@@ -54,7 +54,7 @@ void write_cluster_metrics(const Node& node, MetricsWriter& writer) {
                       std::ranges::count_if(status.nodes, &NodeStatus::is_live));
   writer.write_metric("neroli_workers", "Workers that are believed to be up.",
                       status.workers.size());
-  writer.write_metric("neroli_useful_workers", "Workers that would shorten the current large jobs.",
+  writer.write_metric("neroli_useful_workers", "Workers that the current large jobs would repay.",
                       status.useful_worker_count);
   writer.write_metric("neroli_ready_nodes", "Live nodes that have caught up and can store records.",
                       std::ranges::count_if(status.nodes, &NodeStatus::is_ready));

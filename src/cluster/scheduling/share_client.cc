@@ -16,6 +16,9 @@ void ShareClient::request_share(const JobRank& rank, std::uint32_t generation,
   Request& request = requests_[rank.id];
   request.on_share = std::move(on_share);
   wire::ShareRequest& message = request.message;
+  // No share depends on this count, so its change waits for the next refresh.
+  message.set_repaying_machine_count(demand.repaying_machine_count);
+  const std::string earlier_message = message.SerializeAsString();
   message.set_job_id(encode_job_id(rank.id));
   message.set_generation(generation);
   message.set_negated_priority(rank.scheduling_class.negated_priority);
@@ -24,7 +27,7 @@ void ShareClient::request_share(const JobRank& rank, std::uint32_t generation,
   message.set_useful_machine_count(demand.useful_machine_count);
   message.mutable_preferred_ids()->Assign(demand.preferred_ids.begin(), demand.preferred_ids.end());
   message.set_min_capacity_bytes(demand.min_capacity_bytes);
-  schedule_send({});
+  if (message.SerializeAsString() != earlier_message) schedule_send({});
 }
 
 void ShareClient::release_share(const JobId& job_id) {

@@ -41,7 +41,13 @@ void ShareServer::handle_requests(NodeId driver_id, const wire::ShareRequests& m
   change_count += std::erase_if(entries_, [&](const auto& entry) {
     return entry.second.claim.driver_id == driver_id && entry.second.sequence != message.sequence();
   });
-  if (change_count > 0) schedule_allocation();
+  change_count > 0 ? schedule_allocation() : publish_repaying_count();
+}
+
+void ShareServer::publish_repaying_count() {
+  std::uint32_t count = 0;
+  for (const auto& [id, entry] : entries_) count += entry.repaying_count;
+  membership_.set_useful_machine_count(count);
 }
 
 bool ShareServer::apply_request(NodeId driver_id, std::uint64_t sequence,
@@ -62,6 +68,7 @@ bool ShareServer::apply_request(NodeId driver_id, std::uint64_t sequence,
   if (is_new)
     claim.machine_ids.assign(request.share().machine_ids().begin(),
                              request.share().machine_ids().end());
+  entry.repaying_count = request.repaying_machine_count();
   const ShareDemand demand{std::max(request.useful_machine_count(), 1U),
                            {request.preferred_ids().begin(), request.preferred_ids().end()},
                            request.min_capacity_bytes()};
@@ -84,12 +91,9 @@ void ShareServer::schedule_allocation() {
 
 void ShareServer::send_changed_shares() {
   std::vector<ShareClaim*> claims;
-  std::uint32_t useful_count = 0;
-  for (auto& [id, entry] : entries_) {
-    claims.push_back(&entry.claim);
-    useful_count += entry.claim.demand.useful_machine_count;
-  }
-  membership_.set_useful_machine_count(useful_count);
+  claims.reserve(entries_.size());
+  for (auto& [id, entry] : entries_) claims.push_back(&entry.claim);
+  publish_repaying_count();
   allocate_shares(claims, membership_.list_search_machines(),
                   std::bind_front(&Membership::get_machine_capacity, &membership_));
 

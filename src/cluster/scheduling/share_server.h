@@ -27,6 +27,7 @@ class ShareServer {
   };
   struct Entry {
     ShareClaim claim;
+    std::uint32_t repaying_count = 0;
     std::uint32_t generation = 0;
     std::uint64_t sequence = 0;  // Of the driver's last message that has named the job.
     std::string sent_share;  // The serialized share that the driver has, or is about to receive.
@@ -35,6 +36,7 @@ class ShareServer {
   // Returns true if the claim has changed, or the driver lacks its share.
   bool apply_request(NodeId driver_id, std::uint64_t sequence, const wire::ShareRequest& request);
   void schedule_allocation();
+  void publish_repaying_count();
   void send_changed_shares();
 
   Environment& environment_;

@@ -120,6 +120,7 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.clear_pending_checkpoint_step();
   }
   state.set_saves_snapshot(summary.requests_snapshot());
+  state.set_copies_to_nodes(summary.copies_to_nodes());
   if (summary.requests_checkpoint() || state.step() == state.postponed_checkpoint_step() ||
       (state.step() < state.frequent_checkpoint_end() && state.pending_checkpoint_step() == 0))
     request_checkpoint(state);
@@ -367,6 +368,8 @@ void request_checkpoint(wire::SearchState& state) {
   if (state.action() == wire::ROUND_ACTION_CONVERT) return;
   state.set_saves_snapshot(true);
   state.set_pending_checkpoint_step(state.step());
+  if (state.copies_to_nodes())
+    state.set_node_checkpoint_microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
 }
 
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {

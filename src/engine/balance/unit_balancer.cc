@@ -138,8 +138,7 @@ wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const Sea
   }
   const std::size_t old_count = std::exchange(owner_count_, count_owners(plan));
   has_new_report_ = false;
-  // Moving most units one at a time would separate them from their neighbors.
-  if (2 * owner_count_ >= 3 * old_count) return plan_partition(plan.target_shares);
+  if (is_partition_replaced(old_count, owner_count_)) return plan_partition(plan.target_shares);
   std::vector<Unit> units = create_units(map);
   move_units(units, plan.target_shares, static_cast<float>(tuning.move_repayment_percent) / 100);
   wire::IntervalList moves = list_moves(units, map);

@@ -16,6 +16,12 @@ namespace neroli {
 inline constexpr std::uint64_t kUnitReportInterval = 2;
 inline constexpr float kMicrosecondsPerTableLoad = 2;
 
+// Returns true if a widening divides all units anew. Moving most of them one at a time would
+// separate them from their neighbors.
+constexpr bool is_partition_replaced(std::size_t old_owner_count, std::size_t owner_count) {
+  return 2 * owner_count >= 3 * old_owner_count;
+}
+
 // The result changes only if `member_count` changes by a large factor.
 std::size_t choose_unit_count(std::size_t member_count);
 

@@ -161,6 +161,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   add_sum(counters, kSearchMicrosecondCounter, round_time / std::chrono::microseconds(1));
   if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
   attempt_->snapshot_schedule.add_round(state, summary);
+  join_policy_.add_round(state, elapsed, environment_.clock->get_time());
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
     if (state.has_optimal_solutions()) optimal_solutions_ = state.optimal_solutions();

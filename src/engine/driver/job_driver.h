@@ -11,6 +11,7 @@
 #include "engine/balance/straggler_detector.h"
 #include "engine/driver/exclusion_list.h"
 #include "engine/driver/failure_policy.h"
+#include "engine/driver/join_policy.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
 #include "engine/driver/search_time.h"
@@ -135,6 +136,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // The nodes whose log entries an attempt can read, and those of them that it may give work.
   [[nodiscard]] std::vector<NodeId> list_reachable_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
+  // Returns the usable nodes without the new workers that would not repay their cost.
+  std::vector<NodeId> select_machines();
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void handle_representation_error(const RepresentationError& error);
   void restart_search();
@@ -174,6 +177,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::uint32_t width_ = 1;
   SearchTime search_time_{*environment_.clock};
   ShareTracker share_{tuning_};
+  JoinPolicy join_policy_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;

@@ -267,6 +267,9 @@ void JobDriver::resume_search(RecoveryPlan plan) {
     // A checkpoint of this step is not in the new history.
     if (state.checkpoint_step() == state.step()) request_checkpoint(state);
   }
+  if (plan.is_recovery &&
+      2 * plan.join->replay().member_count() < plan.join->replay().previous_width())
+    add_sum(*state.mutable_counters(), kMassLossCounter, 1);
   state_ = state;
   representation_ = static_cast<RepresentationKind>(state.representation_kind());
   attempt_->is_replaying = true;
@@ -309,6 +312,7 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
 void JobDriver::start_replay(const wire::Join& join) {
   record_probe("engine.start_replay");
   recovery_time_ = environment_.clock->get_time();
+  join_policy_.begin_resumption(recovery_time_);
   start_stall_detector();
   wire::SearchCall call;
   call.set_job_id(request_.job_id);

@@ -33,10 +33,36 @@ std::vector<NodeId> JobDriver::list_usable_nodes() const {
   return node_ids;
 }
 
+std::vector<NodeId> JobDriver::select_machines() {
+  const auto is_node = [this](NodeId node_id) {
+    return environment_.configuration->contains(node_id);
+  };
+  std::vector<NodeId> worker_ids = host_.list_live_nodes();
+  std::erase_if(worker_ids, is_node);
+  join_policy_.observe_workers(std::move(worker_ids), environment_.clock->get_time());
+
+  std::vector<NodeId> member_ids = list_member_node_ids(state_);
+  std::ranges::sort(member_ids);
+  std::vector<NodeId> node_ids = list_usable_nodes();
+  const std::size_t candidate_count = std::ranges::stable_partition(node_ids, [&](NodeId node_id) {
+                                        return is_node(node_id) ||
+                                               std::ranges::binary_search(member_ids, node_id) ||
+                                               attempt_->selector->has_added_member(node_id);
+                                      }).size();
+  const std::size_t member_count = node_ids.size() - candidate_count;
+  const std::size_t joining_count =
+      join_policy_.count_joining_workers(member_count, candidate_count);
+  if (joining_count < candidate_count) record_probe("engine.decline_workers");
+  node_ids.resize(member_count + joining_count);
+  return node_ids;
+}
+
 void JobDriver::update_demand() {
   const std::optional<ShareDemand> demand = share_.update_demand(
-      state_, is_waiting_for_tables_ ||
-                  attempt_->member->get_context()->prepared->catalog.exceeds_table_budget());
+      state_,
+      is_waiting_for_tables_ ||
+          attempt_->member->get_context()->prepared->catalog.exceeds_table_budget(),
+      join_policy_.count_repaying_machines());
   update_claim();
   if (!demand) return;
   host_.request_share(request_.job_id, *demand, [weak_self = weak_from_this()](MachineShare share) {
@@ -154,7 +180,7 @@ void JobDriver::invite_first_members() {
     attempt_->continue_on_share = nullptr;
     attempt_->selector->invite_first_members(
         list_reachable_nodes(),
-        share_.get_share() && !share_.is_share_empty() ? std::optional(list_usable_nodes())
+        share_.get_share() && !share_.is_share_empty() ? std::optional(select_machines())
                                                        : std::nullopt,
         bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
   });
@@ -173,10 +199,14 @@ void JobDriver::invite_missing_nodes() {
   update_memory_requirements();
   const bool has_members = attempt_->stall_detector != nullptr && !attempt_->is_replaying;
   if (!share_.get_share() || share_.is_share_empty() || !has_members) return;
+  const std::vector<NodeId> node_ids = select_machines();
   // The attempt's exchange grids and buffers are planned for far fewer machines.
-  if (environment_.roster->get_size() >= 2 * attempt_->roster_size) return request_handover();
+  if (environment_.roster->get_size() >= 2 * attempt_->roster_size) {
+    if (std::ssize(node_ids) > state_.members_size()) request_handover();
+    return;
+  }
   attempt_->selector->invite_missing_members(
-      list_usable_nodes(), state_, bind_to_attempt([this](const MemberSelection& selection) {
+      node_ids, state_, bind_to_attempt([this](const MemberSelection& selection) {
         record_probe("engine.add_members");
         attempt_->directives.mutable_added_members()->Add(selection.members.begin(),
                                                           selection.members.end());

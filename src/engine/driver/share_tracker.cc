@@ -22,7 +22,8 @@ bool needs_share_to_widen(const wire::SearchState& state) {
 }
 
 std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& state,
-                                                       bool exceeds_table_budget) {
+                                                       bool exceeds_table_budget,
+                                                       std::uint32_t repaying_count) {
   exceeds_table_budget_ = exceeds_table_budget;
   const std::uint64_t frontier_size = forecast_frontier_size(state);
   if (!demand_ && !exceeds_table_budget && frontier_size < tuning_.positions_per_thread &&
@@ -36,7 +37,8 @@ std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& 
   // The count falls late, because frontiers oscillate.
   ShareDemand demand{
       std::clamp(demand_ ? demand_->useful_machine_count : 0, useful_count, 2 * useful_count),
-      list_member_node_ids(state), state.min_capacity_bytes()};
+      list_member_node_ids(state), state.min_capacity_bytes(),
+      std::min(repaying_count, useful_count)};
   if (is_driver_idle_) std::ranges::rotate(demand.preferred_ids, demand.preferred_ids.begin() + 1);
   return std::exchange(demand_, demand) == demand ? std::nullopt : demand_;
 }

@@ -24,7 +24,7 @@ class ShareTracker {
   // Returns the demand of a large search, if it has changed. One whose tables exceed the node's
   // budget is large whatever its frontier, so that they can be evicted while it waits.
   std::optional<ShareDemand> update_demand(const wire::SearchState& state,
-                                           bool exceeds_table_budget);
+                                           bool exceeds_table_budget, std::uint32_t repaying_count);
   // Forgets the demand and the share. Returns true if there was a demand.
   bool clear_demand();
   void set_share(MachineShare share) { share_ = std::move(share); }

@@ -7,6 +7,36 @@
 #include "runtime/roster.h"
 
 namespace neroli {
+namespace {
+
+Duration get_search_time(const wire::SearchState& state) {
+  return std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
+}
+
+// The search is half done on average, and expects one failure more than it has had.
+Seconds estimate_failure_interval(Duration search_time, std::uint64_t failure_count) {
+  return 2 * Seconds(search_time) / static_cast<double>(failure_count + 1);
+}
+
+// Sending and receiving a copy take a thread each from the search.
+Seconds compute_copy_cost(Seconds copy_time, const wire::SearchState& state) {
+  return copy_time * 2 / std::max(state.thread_count(), 2U);
+}
+
+// Returns a replay's time over the original's. It has a part per round, and spreads one member's
+// work unevenly over all.
+double estimate_replay_share(const wire::SearchState& state) {
+  constexpr double kRoundShare = 0.15;
+  constexpr double kImbalance = 1.6;
+  return std::min(kRoundShare + (kImbalance / std::max(state.width(), 1U)), 1.0);
+}
+
+// Returns the interval at which checkpoints cost as much time as they are expected to save.
+Seconds compute_young_interval(Seconds checkpoint_cost, Seconds failure_interval) {
+  return Seconds(std::sqrt(2 * checkpoint_cost.count() * failure_interval.count()));
+}
+
+}  // namespace
 
 bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tuning) {
   constexpr std::uint64_t kMinDepthCount = 16;
@@ -23,61 +53,100 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
   has_full_log_ = get_sum(summary.counters(), kFullLogCounter) > 0;
   snapshot_bytes_ = get_sum(summary.counters(), kOutputByteCounter) / width;
   free_disk_bytes_ = get_sum(summary.counters(), kFreeDiskByteCounter) / width;
+  node_free_disk_bytes_ = UINT64_MAX;
+  worker_count_ = 0;
+  for (int slot = 0; slot < std::min(width, state.members_size()); ++slot) {
+    const std::uint64_t capacity_bytes = get_sum(summary.disk_capacity_bytes(), slot);
+    if (!environment_.configuration->contains(state.members(slot).node_id())) {
+      ++worker_count_;
+    } else {
+      node_free_disk_bytes_ = std::min(
+          node_free_disk_bytes_,
+          capacity_bytes - std::min(capacity_bytes, get_sum(summary.disk_used_bytes(), slot)));
+    }
+  }
+  if (checkpoint_bytes_ == 0 && width > 1) checkpoint_bytes_ = snapshot_bytes_;
   step_count_ += width > 1 ? 1 : 0;
   if (!state.saves_snapshot()) return;
   snapshot_time_ = environment_.clock->get_time();
   if (state.pending_checkpoint_step() == state.step()) {
     checkpoint_step_count_ = step_count_;
     checkpoint_time_ = snapshot_time_;
+    checkpoint_bytes_ = snapshot_bytes_;
   }
   write_time_ = {};
   has_spilled_ = false;
 }
 
-// Young's formula, sqrt(2 * cost * time between failures), for a failure that costs only a share of
-// the interval. See journal/checkpoint-bytes.md.
-Duration SnapshotSchedule::compute_break_even_interval(const wire::SearchState& state,
-                                                       Duration search_time) const {
-  using Seconds = std::chrono::duration<double>;
-  const auto get_total = [&](Counter counter) {
-    return static_cast<double>(get_sum(state.counters(), counter));
-  };
-  if (get_total(kTimedCopyByteCounter) == 0) return {};
-  const double copy_seconds = 1e-6 * get_total(kCopyMicrosecondCounter) *
-                              static_cast<double>(snapshot_bytes_) /
-                              get_total(kTimedCopyByteCounter);
-  // Sending and receiving a copy take a thread each from the search.
-  const double cost_seconds = copy_seconds * 2 / std::max(state.thread_count(), 2U);
-  // The search is half done on average, and expects one failure more than it has had.
-  const double failure_seconds =
-      2 * Seconds(search_time).count() / (get_total(kRecoveryCounter) + 1);
-  // A replay has a part per round, and spreads one member's work unevenly over all.
-  constexpr double kRoundShare = 0.15;
-  constexpr double kImbalance = 1.6;
-  const double replay_share =
-      std::min(kRoundShare + (kImbalance / std::max(state.width(), 1U)), 1.0);
-  return std::chrono::round<Duration>(
-      Seconds(std::sqrt(2 * cost_seconds * failure_seconds / replay_share)));
+Seconds SnapshotSchedule::estimate_checkpoint_cost(const wire::SearchState& state) const {
+  const auto timed_bytes = static_cast<double>(get_sum(state.counters(), kTimedCopyByteCounter));
+  if (timed_bytes == 0) return {};
+  const Seconds timed_duration =
+      std::chrono::microseconds(get_sum(state.counters(), kCopyMicrosecondCounter));
+  return compute_copy_cost(timed_duration * (static_cast<double>(snapshot_bytes_) / timed_bytes),
+                           state);
 }
 
-// The intervals grow with the search, so the number of checkpoints is logarithmic in its length.
+Duration SnapshotSchedule::estimate_node_copy_time(const wire::SearchState& state) const {
+  // A compressed seed has about a third of the bytes that its step has written.
+  const std::uint64_t part_bytes = snapshot_bytes_ / (state.table_load() > 0 ? 3 : 1);
+  return std::chrono::round<Duration>(std::chrono::nanoseconds(
+      tuning_.byte_cost * part_bytes * worker_count_ / environment_.get_node_count()));
+}
+
+// The nodes' links and disks limit such a checkpoint. See journal/rented-workers.md.
+bool SnapshotSchedule::is_node_checkpoint_due(const wire::SearchState& state) const {
+  const std::size_t node_count = environment_.get_node_count();
+  if (!has_space_for_snapshot(node_free_disk_bytes_, snapshot_bytes_ * worker_count_ / node_count,
+                              state.table_load() > 0))
+    return false;
+  constexpr std::size_t kMaxWorkersPerNode = 4;
+  if (worker_count_ <= kMaxWorkersPerNode * node_count) return true;
+
+  const Duration search_time = get_search_time(state);
+  const std::uint64_t loss_count = get_sum(state.counters(), kMassLossCounter);
+  const Seconds failure_time = loss_count == 0
+                                   ? std::max<Seconds>(2 * search_time, std::chrono::hours(1))
+                                   : estimate_failure_interval(search_time, loss_count);
+  const Seconds cost = compute_copy_cost(estimate_node_copy_time(state), state);
+  constexpr double kMaxIntervalsPerCost = 20;
+  return search_time - std::chrono::microseconds(state.node_checkpoint_microseconds()) >=
+         std::min(kMaxIntervalsPerCost * cost, compute_young_interval(cost, failure_time));
+}
+
+// Without failures, the intervals grow with the search, so the number of checkpoints is logarithmic
+// in its length. See journal/checkpoint-bytes.md.
 bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   if (!is_checkpoint_useful(state, tuning_)) return false;
-  const TimePoint now = environment_.clock->get_time();
-  const Duration search_time = std::max<Duration>(
-      now - start_time_,
-      std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)));
-  const Duration interval = std::max({tuning_.min_checkpoint_interval, search_time / 5,
-                                      compute_break_even_interval(state, search_time)});
-  // This also replaces a pending checkpoint that cannot be copied.
-  if (now - checkpoint_time_ >= interval) return true;
   // The replay of a conversion takes as long as that of dozens of steps.
   if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
+  const TimePoint now = environment_.clock->get_time();
+  const Duration search_time = std::max(now - start_time_, get_search_time(state));
+  const Seconds unsaved_time = now - checkpoint_time_;
+  const std::uint64_t recovery_count = get_sum(state.counters(), kRecoveryCounter);
+  const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
+  const Seconds cost = estimate_checkpoint_cost(state);
+  const double replay_share = estimate_replay_share(state);
+  const Seconds break_even_interval = compute_young_interval(cost / replay_share, failure_time);
+  const Seconds min_interval = tuning_.min_checkpoint_interval;
+  // This also replaces a pending checkpoint that cannot be copied. Few nodes need longer for the
+  // parts of many workers.
+  const bool is_pending = state.pending_checkpoint_step() != 0;
+  const int divisor = is_pending && worker_count_ > environment_.get_node_count() ? 2 : 5;
+  if (unsaved_time >= std::max<Seconds>({min_interval, search_time / divisor, break_even_interval}))
+    return true;
+  if (is_pending) return false;
+
+  // While the depths grow, that interval can grow faster than the time passes.
+  if (snapshot_bytes_ >= 2 * checkpoint_bytes_ &&
+      unsaved_time >= std::max<Seconds>({min_interval, search_time / 2, 2 * cost / replay_share}))
+    return true;
 
   // While failures repeat, a replay must fit between two of them.
   constexpr std::uint64_t kMinStepCount = 3;
-  return get_sum(state.counters(), kRecoveryCounter) > 1 && state.pending_checkpoint_step() == 0 &&
-         step_count_ - checkpoint_step_count_ >= std::max(kMinStepCount, step_count_ / 3);
+  return recovery_count > 1 &&
+         step_count_ - checkpoint_step_count_ >= std::max(kMinStepCount, step_count_ / 3) &&
+         unsaved_time >= std::min(break_even_interval, failure_time / 6);
 }
 
 void SnapshotSchedule::add_directives(const wire::SearchState& state,
@@ -98,6 +167,10 @@ void SnapshotSchedule::add_directives(const wire::SearchState& state,
       has_space_for_snapshot(free_disk_bytes_, snapshot_bytes_, state.table_load() > 0);
   directives.set_requests_checkpoint(environment_.roster->get_size() > 1 && has_space &&
                                      (needs_copy || is_checkpoint_due(state)));
+  // Nodes that are too slow for the copies must not keep every checkpoint from being confirmed.
+  const bool replaces_pending =
+      directives.requests_checkpoint() && state.pending_checkpoint_step() != 0;
+  directives.set_copies_to_nodes(!replaces_pending && is_node_checkpoint_due(state));
 }
 
 }  // namespace neroli

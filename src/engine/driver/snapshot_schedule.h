@@ -5,6 +5,8 @@
 
 namespace neroli {
 
+using Seconds = std::chrono::duration<double>;
+
 // Returns false if the search is so small that repeating it costs less than a checkpoint's files.
 bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tuning);
 
@@ -22,10 +24,11 @@ class SnapshotSchedule {
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
  private:
-  // Returns the interval at which checkpoints cost as much time as they are expected to save, or 0
-  // if no copy has been timed.
-  [[nodiscard]] Duration compute_break_even_interval(const wire::SearchState& state,
-                                                     Duration search_time) const;
+  // Returns the search time that a checkpoint takes, or 0 if no copy has been timed.
+  [[nodiscard]] Seconds estimate_checkpoint_cost(const wire::SearchState& state) const;
+  // Returns the time in which a node receives its workers' parts of a checkpoint.
+  [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
+  [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
 
   const Environment& environment_;
@@ -34,10 +37,13 @@ class SnapshotSchedule {
   std::uint64_t step_count_ = 0;             // Of this attempt, on several members.
   std::uint64_t checkpoint_step_count_ = 0;  // step_count_ at its last checkpoint.
   TimePoint checkpoint_time_ = start_time_;
+  std::uint64_t checkpoint_bytes_ = 0;  // snapshot_bytes_ then, or in the first shared round.
   TimePoint snapshot_time_ = start_time_;
   // The members' means in the last round. A step writes about as much as a snapshot holds.
   std::uint64_t snapshot_bytes_ = 0;
   std::uint64_t free_disk_bytes_ = 0;
+  std::uint64_t node_free_disk_bytes_ = 0;  // The least of the members that are nodes.
+  std::size_t worker_count_ = 0;            // Among the last round's members.
   // Since snapshot_time_.
   Duration write_time_{};  // The mean over the members.
   bool has_spilled_ = false;

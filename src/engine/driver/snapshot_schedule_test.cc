@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "engine/algorithm/search_state.h"
 #include "runtime/roster.h"
 
 namespace neroli {
@@ -26,14 +27,19 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     std::uint64_t recovery_count = 0;
     std::uint64_t copy_milliseconds = 0;  // Of one member's snapshot; 0 if it has not been timed.
     std::uint64_t free_snapshot_count = 100;
+    std::uint32_t worker_count = 0;  // A part of `width`.
+    std::uint64_t mass_loss_count = 0;
+    double growth = 1;  // Of a snapshot, per step.
+    int step_seconds = 1;
   };
 
-  // Runs one step per second for 30 s. Each checkpoint is confirmed at once.
+  // Runs 30 steps. Each checkpoint is confirmed at once.
   std::vector<int> list_checkpoint_seconds(const Search& search) {
     constexpr std::uint64_t kSnapshotBytes = 100'000'000;
     Environment environment;
     environment.clock = this;
-    environment.roster = std::make_shared<Roster>(create_initial_configuration(search.width));
+    environment.configuration = create_initial_configuration(search.width - search.worker_count);
+    environment.roster = std::make_shared<Roster>(environment.configuration);
     const SearchTuning tuning;
     SnapshotSchedule schedule(environment, tuning);
     wire::SearchState state;
@@ -41,6 +47,7 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     for (NodeId node_id = 0; node_id < search.width; ++node_id) {
       state.add_members()->set_node_id(node_id);
       summary.add_busy_microseconds(0);
+      summary.add_disk_capacity_bytes(search.free_snapshot_count * kSnapshotBytes);
       add_sum(*summary.mutable_counters(), kOutputByteCounter, kSnapshotBytes);
       add_sum(*summary.mutable_counters(), kFreeDiskByteCounter,
               search.free_snapshot_count * kSnapshotBytes);
@@ -50,28 +57,41 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     state.set_progress(1'000'000'000);
     SumList& counters = *state.mutable_counters();
     add_sum(counters, kRecoveryCounter, search.recovery_count);
+    add_sum(counters, kMassLossCounter, search.mass_loss_count);
     add_sum(counters, kCopyMicrosecondCounter, 1000 * search.copy_milliseconds);
     add_sum(counters, kTimedCopyByteCounter, search.copy_milliseconds > 0 ? kSnapshotBytes : 0);
-    schedule.add_round(state, summary);
     std::vector<int> seconds;
-    for (int second = 1; second <= 30; ++second) {
-      time_ += std::chrono::seconds(1);
+    node_checkpoint_seconds_.clear();
+    for (int step = 1; step <= 30; ++step) {
+      time_ += std::chrono::seconds(search.step_seconds);
+      add_sum(counters, kElapsedMicrosecondCounter, search.step_seconds * 1'000'000ULL);
+      std::uint64_t& output_bytes = summary.mutable_counters()->at(kOutputByteCounter);
+      output_bytes = static_cast<std::uint64_t>(static_cast<double>(output_bytes) * search.growth);
+      schedule.add_round(state, summary);
       wire::RoundSummary directives;
       schedule.add_directives(state, directives);
       if (!directives.requests_checkpoint()) continue;
-      seconds.push_back(second);
-      state.set_step(second);
-      state.set_saves_snapshot(true);
-      state.set_pending_checkpoint_step(second);
+      seconds.push_back(step * search.step_seconds);
+      if (directives.copies_to_nodes()) node_checkpoint_seconds_.push_back(seconds.back());
+      state.set_step(step);
+      state.set_copies_to_nodes(directives.copies_to_nodes());
+      request_checkpoint(state);
       schedule.add_round(state, summary);
-      state.set_checkpoint_step(second);
+      state.set_checkpoint_step(step);
       state.clear_pending_checkpoint_step();
+      state.clear_saves_snapshot();
     }
     return seconds;
   }
 
+  std::vector<int> list_node_checkpoint_seconds(const Search& search) {
+    list_checkpoint_seconds(search);
+    return node_checkpoint_seconds_;
+  }
+
  private:
   TimePoint time_;
+  std::vector<int> node_checkpoint_seconds_;
 };
 
 TEST_F(SnapshotScheduleTest, CheapCheckpointsFollowEachFifthOfTheSearchTime) {
@@ -100,6 +120,30 @@ TEST_F(SnapshotScheduleTest, CopiesCostMembersWithManyThreadsLess) {
 
 TEST_F(SnapshotScheduleTest, RequestsNoCheckpointThatTheDisksCannotHold) {
   EXPECT_THAT(list_checkpoint_seconds({.free_snapshot_count = 2}), testing::IsEmpty());
+}
+
+TEST_F(SnapshotScheduleTest, GrowingCostDoesNotPostponeCheckpointsForever) {
+  EXPECT_THAT(list_checkpoint_seconds({.copy_milliseconds = 400, .growth = 1.09}), ElementsAre(10));
+}
+
+TEST_F(SnapshotScheduleTest, EveryCheckpointOfAFewWorkersGoesToTheNodes) {
+  const Search search{.width = 12, .worker_count = 9};
+  EXPECT_EQ(list_node_checkpoint_seconds(search), list_checkpoint_seconds(search));
+}
+
+TEST_F(SnapshotScheduleTest, ManyWorkersCopyToTheNodesOnlyInALongSearchOrAfterTheirLoss) {
+  Search search{.width = 63, .worker_count = 60};
+  EXPECT_THAT(list_node_checkpoint_seconds(search), testing::IsEmpty());
+  search.step_seconds = 20;
+  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(300, 600));
+  search.mass_loss_count = 1;
+  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(40, 100, 180, 300, 480));
+}
+
+TEST_F(SnapshotScheduleTest, CopiesStayOnTheWorkersIfTheNodesCannotHoldThem) {
+  const Search search{.width = 12, .free_snapshot_count = 5, .worker_count = 9};
+  EXPECT_THAT(list_node_checkpoint_seconds(search), testing::IsEmpty());
+  EXPECT_THAT(list_checkpoint_seconds(search), testing::Not(testing::IsEmpty()));
 }
 
 }  // namespace

@@ -4,8 +4,9 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/log/copy_placement.h"
 #include "engine/protocol/message_codec.h"
-#include "runtime/roster.h"
+#include "runtime/configuration.h"
 
 namespace neroli {
 namespace {
@@ -106,9 +107,16 @@ CopySender::CopySender(Environment& environment, const NodeResources& node, std:
 
 void CopySender::add_entry(const wire::EntryHeader& header) {
   const EntryKey key = get_entry_key(header);
-  if (holder_ids_.contains(key)) return;
+  const auto holder = holder_ids_.find(key);
+  if (holder != holder_ids_.end() && !lacks_copy_on_node(header, holder->second)) return;
   unconfirmed_keys_.insert(key);
   timer_ = environment_.clock->start_timer({}, [this] { start_transfers(); });
+}
+
+// Of two workers, the one that has sent the entry also sends it to the node.
+bool CopySender::lacks_copy_on_node(const wire::EntryHeader& header, NodeId holder_id) const {
+  return !environment_.configuration->contains(holder_id) && log_->needs_copy_on_node(header) &&
+         !(header.is_copy() && header.sender_id() == holder_id);
 }
 
 void CopySender::set_holder(const EntryKey& key, NodeId holder_id) {
@@ -131,7 +139,8 @@ bool CopySender::has_copies(std::uint64_t step) const {
 void CopySender::start_transfers() {
   timer_ = nullptr;
   if (unconfirmed_keys_.empty()) return;
-  const std::vector<NodeId> receivers = list_receivers();
+  const std::vector<NodeId> receivers = list_receivers(/*prefers_nodes=*/true);
+  const std::vector<NodeId> neighbors = list_receivers(!environment_.is_worker());
   std::set<EntryKey> active_keys;
   for (const auto& [receiver, transfer] : transfers_) {
     for (const auto& [index, offered] : transfer->unstored_entries) active_keys.insert(offered.key);
@@ -144,10 +153,16 @@ void CopySender::start_transfers() {
       holder_ids_.erase(key);
     }
     if (!entry || receivers.empty() || active_keys.contains(key)) continue;
-    NodeId receiver = entry->header.is_copy() ? entry->header.sender_id() : receivers.front();
+    const NodeId first_id =
+        (neighbors.empty() || log_->needs_copy_on_node(entry->header) ? receivers : neighbors)
+            .front();
+    NodeId receiver = entry->header.is_copy() ? entry->header.sender_id() : first_id;
     if (const auto holder = holder_ids_.find(key); holder != holder_ids_.end())
       receiver = holder->second;
-    if (std::ranges::count(receivers, receiver) == 0) receiver = receivers.front();
+    if (std::ranges::count(receivers, receiver) == 0 ||
+        (environment_.configuration->contains(first_id) &&
+         lacks_copy_on_node(entry->header, receiver)))
+      receiver = first_id;
     const bool can_start =
         !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
     if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
@@ -163,19 +178,13 @@ void CopySender::start_transfers() {
     timer_ = environment_.clock->start_timer(kReconnectDelay, [this] { start_transfers(); });
 }
 
-std::vector<NodeId> CopySender::list_receivers() const {
+std::vector<NodeId> CopySender::list_receivers(bool prefers_nodes) const {
   // A straggler needs its link for the handover, after which the members make a new checkpoint.
   if (environment_.clock->get_time() < counters_->retired_until) return {};
-  const NodeId own_id = environment_.node_id;
-  std::vector<NodeId> node_ids = environment_.roster->list_neighbors(own_id);
+  std::vector<NodeId> node_ids = list_copy_receivers(environment_, prefers_nodes);
   std::erase_if(node_ids, [&](NodeId node_id) {
     const auto retry_time = retry_times_.find(node_id);
     return retry_time != retry_times_.end() && environment_.clock->get_time() < retry_time->second;
-  });
-  const std::string own_machine = get_machine_name(environment_, own_id);
-  std::ranges::sort(node_ids, {}, [&](NodeId node_id) {
-    return std::tuple(get_machine_name(environment_, node_id) == own_machine, node_id < own_id,
-                      node_id);
   });
   return node_ids;
 }
@@ -183,6 +192,11 @@ std::vector<NodeId> CopySender::list_receivers() const {
 void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
   transfer.id = environment_.generate_random();
   transfer.start_time = environment_.clock->get_time();
+  // The receiver holds the unanswered parts of all its senders in memory.
+  constexpr std::size_t kMinPartSize = 16 << 10;
+  transfer.part_size =
+      std::max(get_copy_part_size(node_) / count_copy_senders(environment_, transfer.receiver),
+               std::min(get_copy_part_size(node_), kMinPartSize));
   wire::CopyPart part;
   for (std::uint32_t index = 0; index < entries.size(); ++index) {
     const LogEntry& entry = *entries[index];
@@ -190,7 +204,7 @@ void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
     wire::OfferedEntry& offered = *part.add_offer();
     *offered.mutable_header() = entry.header;
     offered.set_byte_count(count_content_bytes(entry.content));
-    std::vector<EntryContent> contents = divide_content(entry.content, get_copy_part_size(node_));
+    std::vector<EntryContent> contents = divide_content(entry.content, transfer.part_size);
     if (contents.empty()) contents.emplace_back();
     for (EntryContent& content : contents)
       transfer.unsent_fragments.push_back(
@@ -268,7 +282,7 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
     skip_obsolete_fragments(*transfer);
     if (unsent.empty()) break;
     const std::uint64_t size = count_content_bytes(unsent.front().content);
-    if (!fragments.empty() && byte_count + size > get_copy_part_size(node_)) break;
+    if (!fragments.empty() && byte_count + size > transfer->part_size) break;
     byte_count += size;
     fragments.push_back(std::move(unsent.front()));
   }

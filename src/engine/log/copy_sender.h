@@ -60,6 +60,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
     CopySender* owner = nullptr;
     NodeId receiver = 0;
     std::uint64_t id = 0;
+    std::size_t part_size = 0;
     std::uint32_t reply_count = 0;
     TimePoint start_time;
     std::uint64_t sent_bytes = 0;                            // Before compression.
@@ -70,8 +71,10 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   };
 
   void start_transfers();
-  // Returns the neighbors that have not failed recently, the best receiver first.
-  [[nodiscard]] std::vector<NodeId> list_receivers() const;
+  // Returns the machines that have not failed recently, the best receiver first.
+  [[nodiscard]] std::vector<NodeId> list_receivers(bool prefers_nodes) const;
+  // Returns true if only workers hold the entry, and this one must give a node a copy.
+  [[nodiscard]] bool lacks_copy_on_node(const wire::EntryHeader& header, NodeId holder_id) const;
   void send_offer(Transfer& transfer, const EntryList& entries);
   // Removes the leading unsent fragments of entries that are stored or no longer protected.
   void skip_obsolete_fragments(Transfer& transfer) const;

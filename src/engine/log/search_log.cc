@@ -366,6 +366,8 @@ bool SearchLog::read_state(const wire::SearchState& state) {
     return had_solution != solution_step_.has_value();
   *state_.mutable_step_spans() = state.step_spans();
   state_.set_first_trace_step(state.first_trace_step());
+  if (state.pending_checkpoint_step() > state_.pending_checkpoint_step())
+    state_.set_copies_to_nodes(state.copies_to_nodes());
   state_.set_checkpoint_step(state.checkpoint_step());
   state_.set_pending_checkpoint_step(state.pending_checkpoint_step());
   return true;
@@ -388,6 +390,11 @@ bool SearchLog::is_protected(const wire::EntryHeader& header) const {
   };
   return (needs_entry(state_.checkpoint_step()) || needs_entry(state_.pending_checkpoint_step())) &&
          is_in_history(header, state_);
+}
+
+bool SearchLog::needs_copy_on_node(const wire::EntryHeader& header) const {
+  return environment_.is_worker() &&
+         (header.has_state() ? header.state() : state_).copies_to_nodes();
 }
 
 EntryList SearchLog::list_protected_entries() const {
@@ -421,7 +428,13 @@ void SearchLog::remove_obsolete_entries() {
   };
   Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
   std::uint64_t seed_step_count = 0;
+  // A node keeps this checkpoint beside later ones, whose copies would vanish with the workers.
+  std::uint64_t node_checkpoint_step = 0;
   for (const auto& [key, entry] : entries_) {
+    if (entry->header.is_checkpoint() && entry->header.state().copies_to_nodes() &&
+        entry->header.step() <= state_.checkpoint_step() && !environment_.is_worker() &&
+        is_in_history(entry->header, state_))
+      node_checkpoint_step = entry->header.step();
     if (entry->header.is_seed()) seed_step_count = 1;
     if (is_snapshot(*entry) && entry->content.is_written() && !entry->header.is_copy() &&
         is_in_history(entry->header, state_)) {
@@ -435,7 +448,9 @@ void SearchLog::remove_obsolete_entries() {
              step + seed_step_count < std::min(state_.checkpoint_step(), durable_age.second);
     if (!is_snapshot(entry))
       return step < state_.first_trace_step() && is_in_history(entry.header, state_);
-    if (is_protected(entry.header)) return false;
+    if (is_protected(entry.header) ||
+        (entry.header.is_checkpoint() && step == node_checkpoint_step))
+      return false;
     const bool is_replaced =
         entry.header.is_checkpoint() &&
         step < std::max(state_.checkpoint_step(), state_.pending_checkpoint_step());

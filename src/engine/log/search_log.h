@@ -75,6 +75,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Returns nullptr unless the entry exists and is protected.
   [[nodiscard]] EntryPointer find_protected_entry(const EntryKey& key) const;
 
+  // Returns true if a copy on a worker does not protect the entry, because this is a worker too.
+  [[nodiscard]] bool needs_copy_on_node(const wire::EntryHeader& header) const;
+
   // Removes an unreadable entry, and those that follow it in its file.
   void remove_damaged_entries(const LogEntry& damaged);
   void record_read_error();

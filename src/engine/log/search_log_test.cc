@@ -130,5 +130,35 @@ TEST(SearchLogTest, CheckpointReplacesALargeRoutineSnapshotBeforeItIsWritten) {
   EXPECT_EQ(count_entries(200 << 20), 1);
 }
 
+TEST(SearchLogTest, NodeKeepsTheLastCheckpointThatWasCopiedToTheNodes) {
+  const auto list_kept_steps = [](NodeId node_id) {
+    simulation::Simulator simulator{{.node_count = 2, .worker_count = 1},
+                                    [](Environment&) { return nullptr; }};
+    const NodeResources node;
+    const auto log = std::make_shared<SearchLog>(simulator.get_environment(node_id), node,
+                                                 std::string(64, 'a'), nullptr);
+    log->set_protection_handler([](const wire::EntryHeader& /*header*/) {});
+    wire::SearchState state;
+    state.add_step_spans();
+    for (std::uint64_t step = 1; step <= 4; ++step) {
+      state.set_step(step);
+      state.set_checkpoint_step(step);
+      state.set_copies_to_nodes(step <= 2);
+      LogEntry copy;
+      copy.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
+      copy.header.set_step(step);
+      copy.header.set_is_checkpoint(true);
+      copy.header.set_is_copy(true);
+      *copy.header.mutable_state() = state;
+      log->finish_copy(std::move(copy));
+    }
+    std::vector<std::uint64_t> steps;
+    for (const EntryPointer& entry : log->list_entries()) steps.push_back(entry->header.step());
+    return steps;
+  };
+  EXPECT_EQ(list_kept_steps(0), (std::vector<std::uint64_t>{4, 2}));
+  EXPECT_EQ(list_kept_steps(1), std::vector<std::uint64_t>{4}) << "node_id=1 is a worker";
+}
+
 }  // namespace
 }  // namespace neroli

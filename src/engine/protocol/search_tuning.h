@@ -20,6 +20,8 @@ struct SearchTuning {
   // A search keeps revoked machines for this long: moving ranges costs more than sharing the
   // machines with a short job.
   Duration share_change_delay = std::chrono::seconds(2);
+  // A further machine is worth starting only if this much work remains for each machine.
+  Duration min_work_per_machine = std::chrono::seconds(10);
   // Bounds on the input keys of one task, over all roles.
   std::uint64_t min_task_key_count = 24'000;
   std::uint64_t max_task_key_count = 2'000'000;
