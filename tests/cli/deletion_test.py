@@ -117,8 +117,9 @@ class DeletionTest(CommandTest):
                 self.assertEqual(reply.keys(), expected_keys | {"unconfirmed_workers"})
         finally:
             os.kill(process_id, signal.SIGCONT)
+        command = ("delete", "--tag", MARKER)
         wait_until(
-            lambda: self.run_neroli("delete", "--tag", MARKER, expected_status=None).returncode == 0,
+            lambda: self.run_neroli(*command, expected_status=None).returncode == 0,
             "every node has confirmed",
         )
         self.assertEqual(self.list_remains(), [])

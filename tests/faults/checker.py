@@ -138,7 +138,7 @@ def check_durability(history: History) -> Iterator[Violation]:
 def check_deletions(history: History) -> Iterator[Violation]:
     ids_by_name = {items[0].job["name"]: job_id for job_id, items in history.observations.items()}
     for request in history.requests:
-        if request["status"] != 410 and (request["operation"], request["status"]) != ("delete", 200):
+        if request["status"] != (200 if request["operation"] == "delete" else 410):
             continue
         job_id = request.get("job_id") or ids_by_name.get(request["name"])
         if not history.may_be_deleted(job_id, request):

@@ -1,0 +1,64 @@
+# Deleting a job
+
+## Problem
+
+Removing an unreleased design meant filtering a backup by hand and starting a new cluster. A deletion must survive old disks,
+late drivers and imports, and the bytes must leave every machine's files.
+
+## A highest state
+
+A tombstone is the highest `RecordState`, so the quorum write, the catch-up and anti-entropy spread it unchanged, and merging by
+maximum makes it permanent. The ordered comparisons of states became three predicates first; otherwise a deleted job would have
+counted as complete in about half of them.
+
+| question | options | choice |
+| --- | --- | --- |
+| A node serves a committed result without a round, so one that missed the tombstone keeps serving it. | A round for every read, which ends reads without a majority; or name that node. | Name it. The guarantee about cut-off nodes stays. |
+| The solution record has the puzzle too, and a late driver can write it. | The deleting node writes two tombstones, and a crash between them leaves the solution forever; or every replica derives one from the other. | Derive, in one transaction. It costs a second index entry of 88 bytes per deleted job. |
+| A repeated `delete --tag` finds no job, and would exit with 0 beside a cut-off node. | Keep a hash of the tag, which a dictionary reverses; ask each node for its jobs with the tag, which misses one that has only a solution record or position files; compare digests of all tombstones. | Digests, against those of a ready majority. A deletion by ID does not use them, because concurrent deletions would make nodes differ. |
+| An import has the tombstone of a job that exists. | Delete; skip; refuse. | Refuse and name it. The converse is skipped and counted, because a refusal makes the client bisect its batch. |
+
+`spec/deletion.pml` has 36,648 states. Each of five rules has a counterexample when it is omitted.
+
+## SQLite's `secure_delete` is not enough
+
+Debian's SQLite has it on, and it zeroes freed cells and pages. But when rows grow, SQLite rebuilds their pages and leaves copies
+of the moved cells between the cell pointers and the content. With 3,000 rows that were rewritten four times, 146 of 2,700
+replaced rows were still in the file after a truncating checkpoint (SQLite 3.40.1).
+
+| option | cost |
+| --- | --- |
+| `VACUUM` | It rewrites the whole store for each deletion, needs as much free disk, and breaks the check that a store never shrinks. Not built. |
+| Zeroing in the VFS during checkpoints | It misses the pages that earlier releases wrote. Not built. |
+| Zeroing those gaps after a checkpoint | Chosen; it leaves none of the 2,700. The monitor already reads each page at a start and each frame at a checkpoint, so it knows the affected pages without further reads. It zeroes them early once there are 4,096, so that a deletion cannot look like a hung store. |
+
+## What else held users' text
+
+- Log entries of searches have piece labels and solutions. A removed file stayed under an anonymous temporary name while a task
+  used it. It now keeps its job's ID in that name, and a machine confirms only when it is gone.
+- Three log lines could quote a puzzle through an exception. They now omit the cause.
+- `solve --config --tag` checked duplicates through jobs without a tag, which `delete --tag` would have left behind.
+
+## A wrong guess
+
+A read of a committed result seemed safe, because the index says that it is committed. Seed 160 of the simulator reported a
+deletion that 1 of 7 stores held: the read was queued behind the tombstone's write, and returned the store's newer row. A
+quarantine could be reported early in the same way. Such a read now takes a round.
+
+## Times
+
+Three nodes with one thread each on three cores, durability on, on a machine with a load of 50 on 32 cores:
+
+| request | three runs |
+| --- | --- |
+| `delete ID` of a complete job, with the start of the command | 36, 49, 41 ms |
+| `delete --tag` of 10,000 jobs | 2.6, 2.5, 3.1 s |
+| solving that pack, for comparison | 4.3, 4.8, 4.2 s |
+
+## Left open
+
+- A worker is dropped from the roster after 5 s of silence, so a reply cannot name one that has been absent for longer.
+- A list can omit a job whose tombstone only a minority holds. An exact list would need the erased sort keys.
+- The `proven_solution` of a job that is imported as failed or cancelled is replayed, but not proven again. Every field that could
+  support it is as editable as the solution, and a new cluster has no key of the old one. A fix needs a search after the import,
+  with the solution shown as `best_known_solution` until then.
