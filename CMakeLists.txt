@@ -18,6 +18,17 @@ add_compile_options(-Wall -Wextra -Werror)
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wunused-const-variable=1>)
 # clang 19 reports std::get_temporary_buffer inside libstdc++ 12's std::stable_sort.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  # Members of one search must derive the same plans as on x86-64.
+  add_compile_options(-ffp-contract=off -fsigned-char)
+  # On ARM, xxHash 0.8.1 otherwise reads through a union, which GCC optimizes into wrong hashes.
+  add_compile_definitions(XXH_FORCE_MEMORY_ACCESS=0)
+  # GCC 12 reports ABI changes since GCC 10, and uninitialized reads of a std::variant's alternative.
+  add_compile_options(-Wno-psabi -Wno-error=maybe-uninitialized)
+  # The kernels keep vectors in arrays and members, which SVE's types do not allow, so NEON is the
+  # only target. Highway's NEON types need `+crypto`, although no kernel has such an instruction.
+  add_compile_options(-march=armv8-a+crypto -DHWY_COMPILE_ONLY_STATIC)
+endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
