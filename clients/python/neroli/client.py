@@ -1,0 +1,145 @@
+"""The job API of a cluster."""
+
+import json
+import math
+import os
+import time
+import tomllib
+import urllib.parse
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, cast
+
+from .errors import UnavailableError
+from .failover import FailoverTransport
+from .replies import Deletion, Job
+
+OptionValue = str | int | float | bool | None
+
+# A node that hangs delays `wait_for_job` by this much, and by the response timeout.
+LONG_POLL_SECONDS = 10.0
+DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
+
+
+def format_target(path: str, parameters: Mapping[str, OptionValue]) -> str:
+    query = {
+        name: json.dumps(value) if isinstance(value, bool) else value
+        for name, value in parameters.items()
+        if value is not None
+    }
+    return f"{path}?{urllib.parse.urlencode(query)}"
+
+
+def format_job_path(job_id: str) -> str:
+    if not (job_id.isascii() and job_id.isalnum()):
+        raise ValueError(f"job_id={job_id!r} is neither a job ID nor a prefix of one")
+    return f"/v1/jobs/{job_id}"
+
+
+class Client:
+    """Sends each request to one node, and to the others while its outcome is unknown.
+
+    Each method raises RequestError if the cluster refuses, and UnavailableError if no node has
+    answered for `retry_timeout` seconds. Threads can share a client.
+    """
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        token: str,
+        *,
+        ca_file: Path | None = None,
+        retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+    ) -> None:
+        """`addresses` are the nodes' `host:port`. Those outside loopback get HTTPS."""
+        self._transport = FailoverTransport(addresses, token, ca_file, retry_timeout)
+
+    @classmethod
+    def from_config(
+        cls,
+        path: str | Path | None = None,
+        *,
+        token: str | None = None,
+        retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+    ) -> "Client":
+        """Reads a cluster.toml, by default $NEROLI_CONFIG, and the files that it names."""
+        config_path = Path(path or os.environ["NEROLI_CONFIG"])
+        config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
+        if token is None:
+            token_path = config_path.parent / config.get("token_file", "token")
+            token = token_path.read_text(encoding="utf-8-sig").strip()
+        ca_file = config.get("http_ca_file", config.get("http_certificate_file", "http.crt"))
+        addresses = [node["http_address"] for node in config["nodes"]]
+        return cls(
+            addresses, token, ca_file=config_path.parent / ca_file, retry_timeout=retry_timeout
+        )
+
+    def submit_job(
+        self,
+        puzzle: Path | str | Mapping[str, Any],
+        *,
+        idempotency_key: str | None = None,
+        **options: OptionValue,
+    ) -> Job:
+        """Submits a file, the text of one, or a native puzzle, and returns the accepted job.
+
+        `options` are the query parameters of POST /v1/jobs, such as `solution_only=True`. The same
+        `idempotency_key`, puzzle and options give the same job; the default is a new key.
+        """
+        content_type = "text/plain"
+        if isinstance(puzzle, Path):
+            body = puzzle.read_bytes()
+        elif isinstance(puzzle, str):
+            body = puzzle.encode()
+        else:
+            body, content_type = json.dumps(dict(puzzle)).encode(), "application/json"
+        key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
+        headers: dict[str, str | bytes] = {
+            "Content-Type": content_type,
+            "Idempotency-Key": key.encode(),
+        }
+        target = format_target("/v1/jobs", options)
+        try:
+            return cast(Job, self._transport.send_request("POST", target, "state", body, headers))
+        except UnavailableError as error:
+            error.idempotency_key = key
+            raise
+
+    def get_job(self, job_id: str) -> Job:
+        return cast(Job, self._transport.send_request("GET", format_job_path(job_id), "state"))
+
+    def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
+        """Returns the job once it is complete, cancelled or failed, or raises TimeoutError."""
+        deadline = time.monotonic() + timeout
+        while True:
+            wait = round(max(0, min(LONG_POLL_SECONDS, deadline - time.monotonic())), 3)
+            target = format_target(format_job_path(job_id), {"wait": wait})
+            job: Job = self._transport.send_request("GET", target, "state", server_wait=wait)
+            if job["state"] not in ("queued", "running"):
+                return job
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"job {job['id']} is {job['state']} after timeout={timeout} s")
+
+    def list_jobs(self, **filters: OptionValue) -> Iterator[Job]:
+        """Yields the jobs of all pages. `filters` are the query parameters of GET /v1/jobs."""
+        cursor = None
+        while True:
+            target = format_target("/v1/jobs", {**filters, "cursor": cursor})
+            page = self._transport.send_request("GET", target, "jobs")
+            yield from page["jobs"]
+            cursor = page["next_cursor"]
+            if cursor is None:
+                return
+
+    def cancel_job(self, job_id: str) -> Job:
+        """Returns the job, which stays complete if it was."""
+        target = f"{format_job_path(job_id)}/cancel"
+        return cast(Job, self._transport.send_request("POST", target, "state"))
+
+    def delete_job(self, job_id: str) -> Deletion:
+        """Deletes the job forever. Repeat the call until the reply's two lists are empty."""
+        reply = self._transport.send_request(
+            "DELETE", format_job_path(job_id), "unconfirmed_nodes", server_wait=LONG_POLL_SECONDS
+        )
+        return cast(Deletion, reply)
