@@ -7,3 +7,9 @@ set_tests_properties(install_clone PROPERTIES LABELS ci_clone TIMEOUT 2400 PROCE
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/.git)
   set_tests_properties(install_clone PROPERTIES DISABLED ON)
 endif()
+
+neroli_add_python_test(install_kubernetes kubernetes_test.py)
+neroli_add_python_test(install_python_client python_client_test.py)
+set_tests_properties(install_python_client PROPERTIES RESOURCE_LOCK loopback_ports)
+set_tests_properties(install_kubernetes install_python_client PROPERTIES
+                     ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)
