@@ -44,6 +44,8 @@ A later run with the new rules had 32 threads on four cores, and `--max-seconds 
 After the limit 147 (1.07 billion positions, 39 s), it chose the final limit 161, and refuted it with 4.8 billion positions in 176 s and 6.3 GB. The interval was 162 to 244.
 That run planned for 80% of the remaining time. The share is now 70%, because the tables and the beam of the same round are not yet part of the job's time; they took 33 s.
 
+On 32 idle cores, one run with `--solution-only --max-seconds 860` and default settings then gave **181 to 241**, in 25,900 CPU s.
+
 | not built | reason |
 | --- | --- |
 | Omitted successors with floors | The generator of this tray omits none under `piece`, whatever the bound. |

@@ -95,10 +95,8 @@ class Client:
         else:
             body, content_type = json.dumps(dict(puzzle)).encode(), "application/json"
         key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
-        headers: dict[str, str | bytes] = {
-            "Content-Type": content_type,
-            "Idempotency-Key": key.encode(),
-        }
+        # http.client writes a header as Latin-1, and a node reads it as UTF-8.
+        headers = {"Content-Type": content_type, "Idempotency-Key": key.encode().decode("latin-1")}
         target = format_target("/v1/jobs", options)
         try:
             return cast(Job, self._transport.send_request("POST", target, "state", body, headers))

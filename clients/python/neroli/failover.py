@@ -45,7 +45,7 @@ class FailoverTransport:
             raise ValueError("addresses is empty")
         uses_https = not all(is_loopback_host(host) for host, _ in self._endpoints)
         self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_https else None
-        self._authorization: dict[str, str | bytes] = {"Authorization": f"Bearer {token}"}
+        self._authorization = {"Authorization": f"Bearer {token}"}
         self._retry_timeout = retry_timeout
         self._endpoint_index = 0
 
@@ -55,7 +55,7 @@ class FailoverTransport:
         target: str,
         reply_key: str,
         body: bytes | None = None,
-        headers: Mapping[str, str | bytes] | None = None,
+        headers: Mapping[str, str] | None = None,
         server_wait: float = 0,
     ) -> Any:
         """Returns the first 2xx reply that has `reply_key`. The request must be idempotent."""
