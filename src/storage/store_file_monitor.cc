@@ -175,8 +175,9 @@ void StoreFileMonitor::erase_residue() {
   for (const std::size_t index : residue_page_indexes_) {
     std::string page = verify_page(index);
     if (page.empty() || !sqlite::clear_unallocated_space(page, page_checksums_.size())) continue;
+    const std::uint64_t offset = index * sqlite::kPageSize;
     const int code = file->pMethods->xWrite(file, page.data(), sqlite::kPageSize,
-                                            static_cast<sqlite3_int64>(index * sqlite::kPageSize));
+                                            static_cast<sqlite3_int64>(offset));
     renew_stamp(path_, database_stamp_);
     if (code != SQLITE_OK)
       throw StorageError(fmt::format("cannot write {}: {}", path_.string(), sqlite3_errstr(code)));

@@ -16,15 +16,14 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 ServiceResult<Deletion> delete_jobs(TestCluster& cluster, NodeId node,
-                                    std::vector<std::string> job_ids,
+                                    const std::vector<std::string>& job_ids,
                                     std::size_t max_bytes = SIZE_MAX) {
-  return cluster.call_service<Deletion>(node, &JobService::delete_jobs, std::move(job_ids),
-                                        max_bytes);
+  return cluster.call_service<Deletion>(node, &JobService::delete_jobs, job_ids, max_bytes);
 }
 
 std::vector<NodeId> list_unconfirmed_nodes(TestCluster& cluster, NodeId node,
-                                           std::vector<std::string> job_ids) {
-  return get_value(delete_jobs(cluster, node, std::move(job_ids))).unconfirmed_node_ids;
+                                           const std::vector<std::string>& job_ids) {
+  return get_value(delete_jobs(cluster, node, job_ids)).unconfirmed_node_ids;
 }
 
 Record read_stored_record(TestCluster& cluster, NodeId node, const Job& job) {

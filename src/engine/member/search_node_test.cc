@@ -27,6 +27,7 @@ struct TestNode : MemberHost {
   void replace_driver(const std::string& /*job_id*/, NodeId /*driver_id*/,
                       std::uint64_t /*attempt_id*/) override {}
   bool is_job_ended(const std::string& /*job_id*/) override { return false; }
+  bool is_job_deleted(const std::string& /*job_id*/) override { return false; }
   AdmissionQueue& get_admission_queue() override { return *admission; }
 
   std::shared_ptr<AdmissionQueue> admission;
