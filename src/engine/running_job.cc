@@ -60,7 +60,10 @@ void RunningJob::enforce_time_limit() {
     return;
   }
   driver_->stop_job();
-  end_job(fmt::format("the search needs more than max_seconds={}; raise or remove that limit",
+  // The progress is that of the job's own search, which can have very few positions.
+  const std::string search_name =
+      removed_label_.empty() ? "the search" : "the analysis without piece " + removed_label_;
+  end_job(fmt::format("{} needs more than max_seconds={}; raise or remove that limit", search_name,
                       max_seconds));
 }
 
@@ -84,10 +87,10 @@ void RunningJob::start_removal(wire::AnalysisProgress analysis) {
                                     result.depth_histogram().end());
     progress.positions_so_far = result.reachable_positions();
   }
+  removed_label_ = analysis.removals(0).label();
   SearchRequest request = request_;
   request.canonical_puzzle = serialize_puzzle(
-      remove_piece(deserialize_puzzle(request_.canonical_puzzle), analysis.removals(0).label())
-          .value());
+      remove_piece(deserialize_puzzle(request_.canonical_puzzle), removed_label_).value());
   request.options = {.max_positions = request_.options.max_positions, .solution_only = true};
   if (const auto& solution = analysis.outcome().result(); solution.has_solution())
     host_.report_solution(request_.job_id, decode_solution(solution.solution()));

@@ -41,6 +41,7 @@ class RunningJob {
   // During a removal: the counts of the job's own search, and the time of all earlier searches.
   std::optional<SearchProgress> earlier_progress_;
   bool has_used_share_ = false;  // By those.
+  std::string removed_label_;    // Empty during the job's own search.
   std::unique_ptr<Timer> time_limit_timer_;
 };
 

@@ -207,5 +207,17 @@ TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxPositions) {
               testing::StartsWith("without piece B, the puzzle has more than max_positions=1000"));
 }
 
+TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxSeconds) {
+  SolvedPuzzle puzzle;
+  puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true,
+      "start": ["A#BCD", "##EFG", ".#HIJ"], "goal": [".....", ".....", "A...."]})"));
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.max_local_removal_positions = 0;
+  LargeJob job(scenario, puzzle);
+  job.submit_job(0, {.analyze = true, .max_seconds = 5});
+  EXPECT_THAT(job.wait_for_end(0).error,
+              testing::ContainsRegex("without piece [B-J] needs more than max_seconds=5"));
+}
+
 }  // namespace
 }  // namespace neroli::simulation
