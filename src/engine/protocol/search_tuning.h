@@ -110,6 +110,10 @@ struct SearchTuning {
   // positions.
   std::uint64_t max_local_removal_positions = 400'000;
 
+  // The remaining fields are off by default, because they override choices that depend on the
+  // puzzle and the memory, and so slow a real search down. Only tests turn them on, so that a tiny
+  // puzzle reaches each mechanism (journal/simulation.md).
+
   // Runs spill beyond this, even if the accountant has more memory.
   std::optional<std::uint64_t> run_memory_bytes;
   // Replaces the memory for the solution trace that is derived from the node's limit.
