@@ -9,7 +9,7 @@ that mixes all metrics, pockets, gates, masks, stops, thin walls, `interchangeab
 | --- | --- | --- |
 | With 60 jobs that waited for more memory, the driver kept 336 KB reserved. | Backtraces of the live reservations showed logs of 16 KB each. The driver had removed its own log, but the other member kept its one, and sent the driver new copies of its checkpoints. | The driver tells every live node to discard the job. A node with a later invitation keeps it. This only removes logs, like a lost disk, so `spec/` is unchanged. A node that misses the call keeps its log until the job ends. |
 | `solve --strict` did not end in the time allowed on a pack with a jammed design of 30 positions. | It implied `--analyze`, and so searched each design without each piece, although it needs only `component_id`. | Duplicates have equal counts, so only solvable puzzles with equal counts get a second job that analyzes them. A job option for the ID alone would also spare those the removals; it would be a new field of the API and of the stored record. |
-| `--analyze` on 2,200 small random puzzles ran for 10 minutes and took 38 GB, until it was killed. | Six of them, with 3 to 1,128 positions, exceeded 3 s each. Without one piece they are huge, and no bound decides. | Open. Release 0.4.1 was slow on such a design too, but gave up at 500 million positions. |
+| `--analyze` on 2,200 small random puzzles ran for 10 minutes and took 38 GB, until it was killed. | Six of them, with 3 to 1,128 positions, exceeded 3 s each. Without one piece they are huge, and no bound decides. | Open, but [within `--memory`](late-changes-check.md#memory-of-an-analysis). Release 0.4.1 was slow on such a design too, but gave up at 500 million positions. |
 
 ## Comparisons
 

@@ -39,6 +39,18 @@ reference and a forced bounded search, with their canonical moves. 900 random pu
 | The canonical move | Compare all successors with the destination, or solve for the translation | A move changes the sum of the anchors by its distance times its member count, so each group has one candidate. `hints` derives a move per position. |
 | Stops in `component_id` | Hash the mask, or each placement | Placements, by their cells: a reflection changes which cell of a piece is the first. |
 
+## The page
+
+Commit e868379 lets the page draw, play and replay the keys. A game answers each key press in the browser, so `web/board/position.js`
+is a third implementation of the rules. `page_rules` compares the first four depths of its moves with the reference on 24 random puzzles,
+under `push` and under `slide` with `carry`. The commit records no other design and no measurement.
+
+| question | choice |
+| --- | --- |
+| A key press is one step, but a stop restricts only the end of a move. | Steps ignore stops. While a piece is between two, only its move can continue or go back, and the position cannot become a start. |
+| A carrier can take any subset of its pocket. | Checkboxes select it, at first all pieces. If that group is blocked, the whole pocket is tried. |
+| Which steps form one move? | Those of the same group, as far as the metric allows. `web/board/game.js` has that rule without any DOM access. |
+
 ## Wrong guesses
 
 **That two groups could reach one position, with identical pieces.** They cannot. Equal positions need equal displacement per

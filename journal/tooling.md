@@ -49,6 +49,13 @@ a run on the code:
 - `bugprone-standalone-empty`, `bugprone-stringview-nullptr` and `modernize-use-using` took about 2 s of
   a 16 to 19 s file together, and found nothing.
 
+## Biome
+
+The page's JavaScript and CSS had neither a formatter nor a linter. Commit 4dc55ab added Biome 2.4.10, which is both, to `scripts/lint`.
+Debian 12 lacks it, so it comes from conda-forge like ruff. It has the recommended rules and 100 columns, warnings are errors, and its assists are off.
+The first run changed 13 files. Apart from formatting, it removed an initialization to `undefined` and a value returned from a `forEach` callback, neither
+of them a bug. The commit records no comparison with other tools, and no time.
+
 ## CI
 
 With about 205 source files:
