@@ -21,7 +21,7 @@ No ARM machine was available, so there is no figure for its speed, and qemu on x
 No container engine was available. The test reads the manifests, and runs each container with bubblewrap: PID 1, another user, a read-only root, the secret as symbolic links, and its own network
 namespace, whose address changes with each restart. A rolling restart during a search passed without a change to the program.
 
-Not run: an image build, the API server's validation, `fsGroup`, the seccomp profile, the cgroup limits, and a real DNS server.
+The second stage of the recipe was run once by hand, in a minimal Debian root, and solved an example as its user. Not run: an image build, the API server's validation, `fsGroup`, the seccomp profile, the cgroup limits, and a real DNS server.
 
 A lock on a directory does not span NFS hosts, so a node also locks a file in it. That was not run on NFS.
 
