@@ -55,6 +55,9 @@ Three nodes with one thread each on three cores, durability on, on a machine wit
 | `delete --tag` of 10,000 jobs | 2.6, 2.5, 3.1 s |
 | solving that pack, for comparison | 4.3, 4.8, 4.2 s |
 
+Tracking the pages costs writes nothing measurable. Solving the pack twice took 8.9, 8.0 and 7.3 s at 5f97a023, and 8.1, 7.4 and
+7.5 s at 3df2fb67, alternately; the later commit has other changes too.
+
 ## Left open
 
 - A worker is dropped from the roster after 5 s of silence, so a reply cannot name one that has been absent for longer.
