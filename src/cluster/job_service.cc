@@ -16,6 +16,7 @@
 #include "cluster/replication/anti_entropy.h"
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/record_server.h"
+#include "cluster/resizing/resizer.h"
 #include "cluster/scheduling/admission.h"
 #include "cluster/token_revocations.h"
 #include "jobs/record_import.h"
@@ -88,7 +89,7 @@ class ReplicatedJobService final : public JobService {
         timers_(*environment.clock),
         waiters_(*environment.clock),
         replica_(environment, store, metrics_,
-                 {[this](const Record& record) { scheduler_.observe_record(record, std::nullopt); },
+                 {[this](const Record& record) { observe_record(record); },
                   [this](const JobId& id) { waiters_.notify_job_ended(id); },
                   [this] { handle_readiness_change(); }}),
         context_{environment, *gatherer_, timers_, replica_, membership_, metrics_},
@@ -102,6 +103,8 @@ class ReplicatedJobService final : public JobService {
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search, validator),
         admission_(context_, replicator_, assignments_, scheduler_),
+        resizer_(context_, membership_, replicator_, admission_.get_claims().get_promises(),
+                 scheduler_),
         reader_(context_, replicator_, scheduler_),
         listing_(context_, replicator_, reader_),
         deletion_(context_, replicator_, listing_, scheduler_.get_members()) {}
@@ -311,7 +314,17 @@ class ReplicatedJobService final : public JobService {
     catch_up_.recover_without_nodes(std::move(node_ids));
   }
 
+  void advance_resize(std::uint32_t epoch, std::vector<ConfiguredNode> target_nodes,
+                      ServiceCallback<ResizeStatus> callback) override {
+    resizer_.advance_resize(epoch, std::move(target_nodes), callback);
+  }
+
  private:
+  void observe_record(const Record& record) {
+    record->id == kConfigurationRecordId ? resizer_.observe_record(*record)
+                                         : scheduler_.observe_record(record, std::nullopt);
+  }
+
   void handle_readiness_change() {
     membership_.announce_readiness();
     catch_up_.update_attempt();
@@ -322,6 +335,7 @@ class ReplicatedJobService final : public JobService {
 
   void handle_view_update() {
     record_server_.handle_view_update();
+    resizer_.handle_view_update();
     catch_up_.update_attempt();
     anti_entropy_.handle_view_update();
     membership_.add_capacities(replica_.get_capacities());
@@ -501,6 +515,7 @@ class ReplicatedJobService final : public JobService {
   Assignments assignments_;
   Scheduler scheduler_;
   Admission admission_;
+  Resizer resizer_;
   JobReader reader_;
   JobListing listing_;
   JobDeletion deletion_;

@@ -103,6 +103,11 @@ struct ClusterStatus {
   std::vector<NodeId> awaited_ids{};  // The absent nodes, while the others cannot start alone.
 };
 
+struct ResizeStatus {
+  ConfigurationPointer configuration;
+  std::vector<NodeId> awaited_ids{};  // If any, the step was not taken, and waits for these nodes.
+};
+
 struct JobMetrics {
   // Gauges, from this node's replica.
   std::uint64_t record_count = 0;
@@ -217,6 +222,12 @@ class JobService : public JobAccess {
   [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
   // Lets a catch-up that is due now finish without the absent `node_ids`. Later ones need them.
   virtual void recover_without_nodes(std::set<NodeId> node_ids) = 0;
+
+  // If the cluster is in `epoch`, tries to take one step toward a stable configuration of
+  // `target_nodes`. In any case, passes a configuration that is committed and was the newest one
+  // after the call began. The caller repeats the call until that is its target.
+  virtual void advance_resize(std::uint32_t epoch, std::vector<ConfiguredNode> target_nodes,
+                              ServiceCallback<ResizeStatus> callback) = 0;
 
   // See SearchService::hand_over_searches.
   virtual void hand_over_searches(std::function<void()> completion) = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "runtime/configuration.pb.h"
 
 namespace neroli {
 namespace {
@@ -96,6 +97,45 @@ ConfigurationPointer create_initial_configuration(std::size_t node_count,
   for (NodeId id = 0; id < node_count; ++id)
     nodes.push_back({id, "machine" + std::to_string(id / nodes_per_machine)});
   return std::make_shared<Configuration>(0, ResizePhase::kStable, std::move(nodes), node_count);
+}
+
+std::string encode_configuration(const Configuration& configuration) {
+  stored::Configuration message;
+  message.set_epoch(configuration.get_epoch());
+  message.set_phase(static_cast<std::uint32_t>(configuration.get_phase()));
+  message.set_next_node_id(configuration.get_next_node_id());
+  for (const ConfiguredNode& node : configuration.get_nodes()) {
+    stored::ConfiguredNode& encoded = *message.add_nodes();
+    encoded.set_id(node.id);
+    encoded.set_machine(node.machine);
+    encoded.set_peer_address(node.peer_address);
+    encoded.set_http_address(node.http_address);
+    encoded.set_change(static_cast<std::uint32_t>(node.change));
+  }
+  return message.SerializeAsString();
+}
+
+ConfigurationPointer decode_configuration(const std::string& bytes) {
+  stored::Configuration message;
+  if (!message.ParseFromString(bytes) ||
+      message.phase() > static_cast<std::uint32_t>(ResizePhase::kLeaving)) {
+    throw CorruptDataError("a configuration does not parse, or has an unknown phase");
+  }
+  std::vector<ConfiguredNode> nodes;
+  for (const stored::ConfiguredNode& node : message.nodes()) {
+    if (node.change() > static_cast<std::uint32_t>(NodeChange::kLeaves))
+      throw CorruptDataError(
+          fmt::format("node {} has unknown change={}", node.id(), node.change()));
+    nodes.push_back({node.id(), node.machine(), node.peer_address(), node.http_address(),
+                     static_cast<NodeChange>(node.change())});
+  }
+  try {
+    return std::make_shared<Configuration>(message.epoch(),
+                                           static_cast<ResizePhase>(message.phase()),
+                                           std::move(nodes), message.next_node_id());
+  } catch (const InputError& error) {
+    throw CorruptDataError(error.what());
+  }
 }
 
 }  // namespace neroli

@@ -91,6 +91,10 @@ bool is_majority(std::span<const NodeId> ids, std::span<const NodeId> voter_ids)
 ConfigurationPointer create_initial_configuration(std::size_t node_count,
                                                   std::size_t nodes_per_machine = 1);
 
+std::string encode_configuration(const Configuration& configuration);
+// Throws CorruptDataError.
+ConfigurationPointer decode_configuration(const std::string& bytes);
+
 // Returns the keys of `map`, such as the senders of GatherReplies.
 template <typename Map>
 std::vector<NodeId> list_node_ids(const Map& map) {

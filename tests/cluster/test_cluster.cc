@@ -40,17 +40,20 @@ void ScriptedSearch::complete_search(const std::string& job_id) {
   searches_.erase(job_id);
 }
 
-TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed)
-    : stores_(node_count),
-      record_executors_(node_count),
-      search_services_(node_count),
-      simulator({.seed = seed, .node_count = node_count},
+TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed, std::size_t spare_node_count)
+    : stores_(node_count + spare_node_count),
+      record_executors_(node_count + spare_node_count),
+      search_services_(node_count + spare_node_count),
+      simulator({.seed = seed,
+                 .node_count = node_count + spare_node_count,
+                 .spare_node_count = spare_node_count},
                 [this](Environment& environment) { return start_service(environment); }) {
   spdlog::set_level(spdlog::level::off);
   wait_until_healthy();
 }
 
 std::shared_ptr<JobService> TestCluster::start_service(Environment& environment) {
+  environment.may_bootstrap = may_bootstrap;
   auto& executor = record_executors_[environment.node_id];
   executor = std::make_unique<simulation::SuspendableExecutor>(*environment.record_executor);
   environment.record_executor = executor.get();
@@ -117,8 +120,9 @@ void TestCluster::wait_until_healthy() {
   const std::vector<NodeId> nodes = list_running_nodes();
   const auto is_healthy = [&](NodeId node) {
     const ClusterStatus status = get_service(node).get_cluster_status();
-    return get_service(node).is_healthy() &&
-           std::ranges::all_of(nodes, [&](NodeId other) { return status.nodes[other].is_ready; });
+    return get_service(node).is_healthy() && std::ranges::all_of(nodes, [&](NodeId other) {
+             return other < status.nodes.size() && status.nodes[other].is_ready;
+           });
   };
   if (!wait_until([&] { return std::ranges::all_of(nodes, is_healthy); }, 15s)) {
     throw std::runtime_error("the running nodes are not healthy after 15 s");

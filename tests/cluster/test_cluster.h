@@ -96,7 +96,8 @@ std::optional<ServiceErrorCode> get_error(const ServiceResult<Value>& result) {
 class TestCluster {
  public:
   // Returns once every node is healthy.
-  explicit TestCluster(std::size_t node_count, std::uint64_t seed = 1);
+  explicit TestCluster(std::size_t node_count, std::uint64_t seed = 1,
+                       std::size_t spare_node_count = 0);
 
   JobService& get_service(NodeId node) { return simulator.get_software<JobService>(node); }
   ScriptedSearch& get_search(NodeId node) { return *search_services_.at(node); }
@@ -148,6 +149,7 @@ class TestCluster {
 
  public:
   std::set<NodeId> opening_node_ids;    // These report that they still open their store.
+  bool may_bootstrap = true;            // For the processes that start from now on.
   std::vector<StartedSearch> searches;  // Of all nodes, in the order of their starts.
   simulation::Simulator simulator;      // Last, because its nodes use the other members.
 };

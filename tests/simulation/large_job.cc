@@ -46,7 +46,8 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJo
   spdlog::set_level(std::getenv("NEROLI_TEST_LOG") != nullptr ? spdlog::level::info
                                                               : spdlog::level::off);
   cluster.simulator.run_for(5s);
-  for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
+  for (NodeId node_id = 0; node_id < cluster.get_node_count() - scenario.options.spare_node_count;
+       ++node_id) {
     const auto is_healthy = [&] { return cluster.get_service(node_id).is_healthy(); };
     if (!cluster.simulator.run_until(is_healthy,
                                      timeouts.health_timeout - cluster.simulator.get_time())) {

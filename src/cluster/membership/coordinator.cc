@@ -42,6 +42,22 @@ Coordinator::Coordinator(Environment& environment, Gatherer& gatherer, Ballot ba
   }
 }
 
+void Coordinator::handle_configuration_change() {
+  const Configuration& configuration = *environment_.configuration;
+  const auto is_removed = [&](const auto& entry) {
+    return entry.first < configuration.get_next_node_id() && !configuration.contains(entry.first);
+  };
+  std::erase_if(observations_, is_removed);
+  std::erase_if(contacts_, is_removed);
+  std::erase_if(queue_limits_, is_removed);
+  for (const NodeId id : configuration.get_node_ids()) {
+    observations_.try_emplace(id, Observation{.sequence = sequence_});
+    contacts_.try_emplace(id, Contact{.time = environment_.clock->get_time()});
+  }
+  capacities_.resize(configuration.get_next_node_id());
+  request_heartbeat();
+}
+
 void Coordinator::add_worker(const Worker& worker) {
   if (observations_.contains(worker.id) || worker.address.empty()) return;
   // A restarted worker replaces its predecessor, and any other one fills the first vacancy.
@@ -116,6 +132,7 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   encode_ballot(ballot_, *heartbeat.mutable_ballot());
   heartbeat.set_sequence(++sequence_);
   heartbeat.set_roster_id(roster_id_);
+  heartbeat.set_epoch(environment_.configuration->get_epoch());
   heartbeat.set_useful_machine_count(useful_machine_count_);
   if (!queue_limits_.empty())
     heartbeat.set_max_queued_bytes(std::ranges::min(std::views::values(queue_limits_)));

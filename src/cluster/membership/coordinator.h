@@ -60,6 +60,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Coordinator(Environment& environment, Gatherer& gatherer, Ballot ballot, std::uint64_t roster_id,
               const std::vector<NodeState>& initial_states, Listener listener);
 
+  // Call it after Environment::configuration and the roster have been replaced.
+  void handle_configuration_change();
   // Lists `worker` until it has been silent for a few seconds.
   void add_worker(const Worker& worker);
   // Returns UINT64_MAX if the machine has not replied.

@@ -56,6 +56,7 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
                          const auto request = parse_message<wire::MembershipRequest>(payload);
                          reply(handle_request(origin, request).SerializeAsString());
                        });
+  gatherer.set_configuration_handler(std::bind_front(&Membership::adopt_configuration, this));
   if (environment.is_worker()) {
     schedule_campaign({});
     return;
@@ -69,6 +70,30 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
   } else {
     schedule_campaign(kHeartbeatInterval);
   }
+}
+
+void Membership::adopt_configuration(const ConfigurationPointer& configuration) {
+  if (configuration->get_epoch() <= environment_.configuration->get_epoch()) return;
+  if (!environment_.is_worker() && !configuration->contains(environment_.node_id)) {
+    record_probe("membership_node_removed");
+    if (!std::exchange(is_removed_, true) && environment_.on_removal) environment_.on_removal();
+    return;
+  }
+  spdlog::info("the configuration of epoch {} has {} nodes", configuration->get_epoch(),
+               configuration->get_nodes().size());
+  environment_.configuration = configuration;
+  capacities_.resize(configuration->get_next_node_id());
+  set_roster(roster_id_, environment_.roster->get_workers());
+  update_dead_nodes();
+  if (configuration->is_departing(environment_.node_id)) coordinator_.reset();
+  if (coordinator_) {
+    coordinator_->handle_configuration_change();
+  } else if (coordinator_id_ && configuration->is_departing(*coordinator_id_)) {
+    coordinator_id_.reset();
+    heartbeat_time_.reset();
+    schedule_campaign({});
+  }
+  listener_.on_view_updated();
 }
 
 void Membership::announce_readiness() {
@@ -163,6 +188,7 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
   const Ballot ballot = decode_ballot(heartbeat.ballot());
   max_term_ = std::max(max_term_, ballot.term);
   if (origin == environment_.node_id && !coordinator_) return false;
+  if (environment_.configuration->is_departing(origin)) return false;
   if (coordinator_ && ballot < coordinator_->get_ballot()) return false;
   if (ballot < ballot_ && has_heard_coordinator(kVoteRefusalPeriod)) return false;
   if (ballot == ballot_ && heartbeat.sequence() <= heartbeat_sequence_) return true;
@@ -191,8 +217,9 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
     set_roster(heartbeat.roster_id(), std::move(workers));
   }
   std::vector<NodeState> view = view_;
-  const std::size_t known_count =
+  std::size_t known_count =
       heartbeat.roster_id() == roster_id_ ? view.size() : environment_.get_node_count();
+  if (heartbeat.epoch() != environment_.configuration->get_epoch()) known_count = 0;
   std::ranges::transform(std::string_view(heartbeat.node_states()).substr(0, known_count),
                          view.begin(), [](char state) { return static_cast<NodeState>(state); });
   if (!heartbeat.node_states().empty())
@@ -208,8 +235,8 @@ bool Membership::grant_vote(const wire::VoteRequest& request) {
 }
 
 void Membership::set_roster(std::uint64_t roster_id, std::vector<Worker> workers) {
-  std::vector<NodeState> view = view_;
-  view.resize(environment_.get_node_count());
+  std::vector<NodeState> view;
+  for (const NodeId id : environment_.configuration->get_node_ids()) view.push_back(get_state(id));
   for (const Worker& worker : workers)
     view.push_back(worker == Worker{} ? NodeState::kDead : get_state(worker.id));
   view_ = std::move(view);
@@ -221,13 +248,17 @@ void Membership::set_roster(std::uint64_t roster_id, std::vector<Worker> workers
 void Membership::set_view(std::vector<NodeState> view) {
   if (view != view_) {
     view_ = std::move(view);
-    std::set<NodeId> dead_ids;
-    for (const NodeId id : environment_.roster->list_ids()) {
-      if (get_state(id) == NodeState::kDead) dead_ids.insert(id);
-    }
-    gatherer_.set_dead_nodes(std::move(dead_ids));
+    update_dead_nodes();
   }
   listener_.on_view_updated();
+}
+
+void Membership::update_dead_nodes() {
+  std::set<NodeId> dead_ids;
+  for (const NodeId id : environment_.roster->list_ids()) {
+    if (get_state(id) == NodeState::kDead) dead_ids.insert(id);
+  }
+  gatherer_.set_dead_nodes(std::move(dead_ids));
 }
 
 // A reset connection is only a hint: a heartbeat or a ping, which both bypass a broken link, tells
@@ -247,7 +278,7 @@ void Membership::handle_disconnect(NodeId peer) {
     const auto rank =
         static_cast<int>(get_rank(list_node_neighbors(*environment_.configuration, peer)));
     check_timer_ = environment_.clock->start_timer(rank * kRankDelay, [this, ballot = ballot_] {
-      if (ballot == ballot_) return check_coordinator();
+      if (ballot == ballot_ && coordinator_id_) return check_coordinator();
       check_timer_.reset();
     });
     return;
@@ -295,7 +326,9 @@ void Membership::request_heartbeat() {
 void Membership::request_join(std::size_t attempt_count) {
   if (attempt_count % kJoinAttemptsPerWarning == 0) {
     spdlog::warn(
-        "no coordinator has reached this worker at {}; check the address, the secret and the nodes",
+        "no coordinator has reached this worker at {}; check the address, the secret, the nodes, "
+        "and "
+        "that cluster.toml is current",
         environment_.worker_address);
   }
   wire::MembershipRequest request;
@@ -320,7 +353,8 @@ std::size_t Membership::get_rank(const std::vector<NodeId>& candidates) const {
     return hash;
   };
   return std::ranges::count_if(candidates, [&](NodeId node) {
-    return node != coordinator_id_ && get_priority(node) < get_priority(environment_.node_id);
+    return node != coordinator_id_ && !environment_.configuration->is_departing(node) &&
+           get_priority(node) < get_priority(environment_.node_id);
   });
 }
 
@@ -340,8 +374,10 @@ void Membership::start_campaign(std::optional<Ballot> failed_ballot) {
   wire::VoteRequest& vote = *request.mutable_vote();
   if (failed_ballot) encode_ballot(*failed_ballot, *vote.mutable_failed_ballot());
   const auto voter_ids = std::make_shared<std::vector<NodeId>>();
+  // A leaving node cannot win. It campaigns because the replies can show that it has been removed.
   const auto is_won = [this, voter_ids] {
-    return environment_.configuration->is_quorum(*voter_ids);
+    const Configuration& configuration = *environment_.configuration;
+    return configuration.is_quorum(*voter_ids) && !configuration.is_departing(environment_.node_id);
   };
   gatherer_.gather_replies(
       {.service = GatherService::kMembership,

@@ -33,6 +33,10 @@ class Membership {
 
   Membership(Environment& environment, Gatherer& gatherer, JobMetrics& metrics, Listener listener);
 
+  // Replaces Environment::configuration if `configuration` is newer. If that omits this node, it
+  // calls Environment::on_removal instead, and the node then ignores the others' gathers.
+  void adopt_configuration(const ConfigurationPointer& configuration);
+
   // Call it when Listener::is_ready has changed.
   void announce_readiness();
 
@@ -95,6 +99,7 @@ class Membership {
   void step_down();
   void abandon_term();
   void set_view(std::vector<NodeState> view);
+  void update_dead_nodes();
 
   Environment& environment_;
   Gatherer& gatherer_;
@@ -115,6 +120,7 @@ class Membership {
   std::uint64_t heartbeat_count_ = 0;
   std::optional<TimePoint> heartbeat_time_;  // Absent once the coordinator is known to be gone.
   std::uint64_t max_term_ = 0;
+  bool is_removed_ = false;
 
   std::shared_ptr<Coordinator> coordinator_;  // While this node sends the heartbeats.
   Duration campaign_interval_;

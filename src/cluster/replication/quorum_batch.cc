@@ -59,6 +59,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     }
 
     tally_ = {};
+    configuration_ = context_.environment.configuration;
     boot_tally_ = BootRecordTally(context_.replica.get_boot_table());
     request.set_boot_digest(context_.replica.get_boot_digest());
     std::string payload = std::exchange(request, {}).SerializeAsString();
@@ -71,7 +72,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
          // With this node among them, later reads find the records in the local replica.
          .is_sufficient =
              [this](const GatherReplies& replies) {
-               return has_ready_majority() && replies.contains(context_.environment.node_id);
+               return is_outdated() ||
+                      (has_ready_majority() && replies.contains(context_.environment.node_id));
              },
          .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); }},
         [self = shared_from_this()](const GatherReplies& replies) { self->finish_offer(replies); });
@@ -100,8 +102,14 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     }
   }
 
+  // Replies count only in the configuration of their offer: a new voter can have replied before it
+  // received the records of the old ones.
+  [[nodiscard]] bool is_outdated() const {
+    return configuration_ != context_.environment.configuration;
+  }
+
   [[nodiscard]] bool is_quorum(const std::vector<NodeId>& node_ids) const {
-    return context_.environment.configuration->is_quorum(node_ids);
+    return !is_outdated() && configuration_->is_quorum(node_ids);
   }
 
   bool has_ready_majority() {
@@ -110,6 +118,10 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
 
   void finish_offer(const GatherReplies& replies) {
     context_.replica.merge_boot_table(boot_tally_.get_merged_table(), [](bool /*is_synced*/) {});
+    if (is_outdated()) {
+      record_probe("records_configuration_changed");
+      return send_offer();
+    }
     if (!has_ready_majority()) {
       // Nodes that reply without being ready are catching up, which is usually quick, and a reset
       // connection can succeed at the next attempt.
@@ -166,7 +178,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
          .targets = list_node_ids(tally_.acknowledgements),
          .payload = request.SerializeAsString(),
          .timeout = kConfirmationTimeout,
-         .is_sufficient = [this](const GatherReplies&) { return is_quorum(confirming_ids_); },
+         .is_sufficient =
+             [this](const GatherReplies&) { return is_outdated() || is_quorum(confirming_ids_); },
          .on_reply =
              [this](NodeId node, const GatherReply& reply) {
                const auto message = parse_message<wire::RecordReply>(reply.payload);
@@ -204,6 +217,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   std::size_t retry_count_ = 0;
   bool has_read_ = false;
   std::set<JobId> uncommitted_ids_;
+  ConfigurationPointer configuration_;  // At the last offer.
   OfferTally tally_;
   BootRecordTally boot_tally_;
   std::vector<NodeId> confirming_ids_;

@@ -35,8 +35,8 @@ class Replica {
  public:
   struct Listener {
     // A record that is higher than the stored one has arrived; it is not synced yet. After a load,
-    // this runs for every stored record of an unfinished job, and after a catch-up for those whose
-    // end was dropped.
+    // this runs for the configuration record and every stored record of an unfinished job, and
+    // after a catch-up for those whose end was dropped.
     std::function<void(const Record&)> on_record_received;
     std::function<void(const JobId&)> on_job_ended;
     std::function<void()> on_readiness_changed;

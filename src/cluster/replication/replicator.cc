@@ -233,8 +233,11 @@ void Replicator::list_keys(const PageQuery& page,
     listing->boot_tally.add_reply(node, message);
     if (message.is_ready()) listing->ready_nodes.push_back(node);
   };
-  const auto has_majority = [this, listing](const GatherReplies&) {
-    return has_current_quorum(context_, listing->ready_nodes, listing->boot_tally);
+  const auto is_outdated = [this, configuration = context_.environment.configuration] {
+    return configuration != context_.environment.configuration;
+  };
+  const auto has_majority = [this, listing, is_outdated](const GatherReplies&) {
+    return is_outdated() || has_current_quorum(context_, listing->ready_nodes, listing->boot_tally);
   };
 
   wire::RecordRequest request;
@@ -244,7 +247,8 @@ void Replicator::list_keys(const PageQuery& page,
   context_.gatherer.gather_replies(
       {GatherService::kRecords, list_all_nodes(context_.environment), request.SerializeAsString(),
        kListTimeout, has_majority, add_reply},
-      [listing, has_majority, callback = std::move(callback)](const GatherReplies& replies) {
+      [=, this, callback = std::move(callback)](const GatherReplies& replies) {
+        if (is_outdated()) return list_keys(page, callback);
         if (!has_majority(replies)) return callback(std::nullopt);
         const std::vector<ListKey>& keys = listing->selector.sort_keys();
         callback(ListedKeys{keys, find_disputed_ids(keys, listing->replies_by_payload),

@@ -78,7 +78,7 @@ StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_byte
       return;
     }
     contents.index.insert_record(*record);
-    if (record->version.state == RecordState::kSubmitted)
+    if (record->version.state == RecordState::kSubmitted || id == kConfigurationRecordId)
       contents.unfinished_records.push_back(record);
   });
   contents.state = decode_replica_state(store.read_replica_state().value_or(""));

@@ -28,8 +28,8 @@ struct ReplicaState {
 struct StoreContents {
   ReplicaState state;
   bool has_corrupt_store = false;
-  RecordIndex index = RecordIndex();  // Omits the corrupt records.
-  std::vector<Record> unfinished_records{};
+  RecordIndex index = RecordIndex();         // Omits the corrupt records.
+  std::vector<Record> unfinished_records{};  // And the configuration record.
   std::vector<JobId> corrupt_ids{};
 };
 

@@ -33,8 +33,20 @@ void ClaimPromises::handle_readiness_change() {
 
 void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
                                      const BallotCallback& callback) {
+  const std::uint32_t epoch = context_.environment.configuration->get_epoch();
+  if (term_epoch_ != epoch) {
+    // New voters lack the promises of the old ones, so a ballot must exceed every earlier term.
+    return replicator_.commit_proposals(
+        {{.id = kTermRecordId, .record = nullptr, .includes_claim = true}}, {},
+        [=, this](const std::optional<std::vector<Record>>& records) {
+          if (!records) return callback(std::nullopt);
+          refused_term_ = std::max(refused_term_, get_version(records->front()).generation);
+          term_epoch_ = std::max(term_epoch_, epoch);
+          acquire_promises(ids, callback);
+        });
+  }
   const auto start_ballot = [=, this] {
-    gather_promises({committed_term_, context_.environment.generate_random()},
+    gather_promises({committed_term_, context_.environment.generate_random(), epoch},
                     /*is_confirmation=*/false, ids, callback);
   };
   if (committed_term_ > refused_term_) return start_ballot();
@@ -73,12 +85,16 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
     tally->is_refused = true;
     refused_term_ = std::max({refused_term_, ballot.term, message.refused_term()});
   };
-  const auto is_granted = [tally, configuration = context_.environment.configuration] {
-    return configuration->is_quorum(tally->granting_ids);
+  const auto is_outdated = [this, ballot] {
+    return context_.environment.configuration->get_epoch() != ballot.epoch;
+  };
+  const auto is_granted = [this, tally, is_outdated] {
+    return !is_outdated() && context_.environment.configuration->is_quorum(tally->granting_ids);
   };
   context_.gatherer.gather_replies(
       {GatherService::kClaims, list_all_nodes(context_.environment), request.SerializeAsString(),
-       kPromiseTimeout, [=](const GatherReplies&) { return tally->is_refused || is_granted(); },
+       kPromiseTimeout,
+       [=](const GatherReplies&) { return tally->is_refused || is_outdated() || is_granted(); },
        count_reply},
       [=](const GatherReplies&) { callback(is_granted() ? std::optional(ballot) : std::nullopt); });
 }

@@ -12,12 +12,14 @@ namespace neroli {
 
 // The promises of the Paxos that Claims runs for each new job. They are only in memory. In their
 // place, the cluster's term record is committed with each term before any ballot has that term, and
-// a new process refuses every term up to that of the record. spec/claims.pml is the model.
+// a new process refuses every term up to that of the record. spec/claims.pml and
+// spec/resize_ballots.pml are the models.
 class ClaimPromises {
  public:
   struct Ballot {
     std::uint32_t term = 0;  // At most one ballot of a job gets a majority in each term.
     std::uint64_t random_id = 0;
+    std::uint32_t epoch = 0;  // Known only to the proposer. The ballot fails in any other one.
     bool operator==(const Ballot&) const = default;
   };
   // Receives std::nullopt if another ballot has interfered, or too few nodes have answered.
@@ -49,6 +51,7 @@ class ClaimPromises {
   Replicator& replicator_;
   std::uint32_t committed_term_ = 0;  // Of this node's ballots.
   std::uint32_t refused_term_ = 0;    // The next ballot needs a higher term.
+  std::uint32_t term_epoch_ = 0;      // In which refused_term_ was raised to the term record.
   // No promise that this node has lost or expired has a higher term.
   std::optional<std::uint32_t> term_floor_;
   std::map<JobId, Promise> promises_;

@@ -21,6 +21,8 @@ class Claims {
   // Passes each of `records`, whose IDs are distinct, or the earlier record of its job in its
   // place. Passes std::nullopt if no majority answers. The callback may run inside the call.
   void claim_records(std::vector<Record> records, RecordsCallback callback);
+  // The choice of each configuration uses the same promises.
+  ClaimPromises& get_promises() { return promises_; }
   void handle_readiness_change() { promises_.handle_readiness_change(); }
 
  private:

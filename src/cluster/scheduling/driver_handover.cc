@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <memory>
+#include <tuple>
 
 #include "base/probe.h"
 
@@ -32,7 +33,8 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
   const NodeId successor_id = std::ranges::min(candidates, {}, [&](NodeId node) {
     std::size_t hash = handover.attempt_id;
     boost::hash_combine(hash, node);
-    return std::pair(get_row(node) == get_row(handover.driver_id), hash);
+    return std::tuple(environment.configuration->is_departing(node),
+                      get_row(node) == get_row(handover.driver_id), hash);
   });
   wire::SchedulerRequest request;
   wire::Handover& message = *request.mutable_handover();

@@ -192,8 +192,9 @@ std::vector<NodeId> MemberSelector::arrange_invited_nodes(const Invitation& invi
     if (const std::optional<NodeId> position = roster.find_position(node_id))
       positions.push_back(*position);
   }
+  const NodeId own_position = roster.find_position(environment_.node_id).value();
   std::vector<NodeId> node_ids =
-      roster.convert_to_ids(arrange_members(environment_.node_id, positions, roster.get_size()));
+      roster.convert_to_ids(arrange_members(own_position, positions, roster.get_size()));
   if (!invitation.member_ids.empty()) std::erase(node_ids, environment_.node_id);
   return node_ids;
 }

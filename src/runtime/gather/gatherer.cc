@@ -18,7 +18,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kServiceCount = 7;
+constexpr std::size_t kServiceCount = static_cast<std::size_t>(GatherService::kResize) + 1;
 // A node holds replies back for at most this long, and answers a call within it in any case.
 constexpr Duration kFlushDelay = milliseconds(40);
 constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
@@ -97,6 +97,10 @@ class TreeGatherer final : public Gatherer {
     release_payload(*call);
   }
 
+  void set_configuration_handler(std::function<void(ConfigurationPointer)> handler) override {
+    configuration_handler_ = std::move(handler);
+  }
+
   void set_dead_nodes(std::set<NodeId> node_ids) override {
     for (const NodeId node : dead_ids_) {
       if (!node_ids.contains(node)) environment_.peer_health->clear_suspicion(node);
@@ -166,6 +170,30 @@ class TreeGatherer final : public Gatherer {
     }
   }
 
+  [[nodiscard]] std::uint32_t get_epoch() const { return environment_.configuration->get_epoch(); }
+
+  void send_message(NodeId receiver, wire::GatherMessage& message) {
+    const std::uint32_t epoch = get_epoch();
+    message.set_epoch(epoch);
+    if (epoch > 0 && std::exchange(peer_epochs_[receiver], epoch) < epoch)
+      message.set_configuration(encode_configuration(*environment_.configuration));
+    environment_.network->send_message(receiver, Channel::kGather, message.SerializeAsString());
+  }
+
+  // Returns false if this node's configuration is still older than the sender's.
+  bool adopt_configuration(NodeId sender, const wire::GatherMessage& message) {
+    if (message.epoch() > 0 || get_epoch() > 0) peer_epochs_[sender] = message.epoch();
+    if (message.epoch() <= get_epoch()) return true;
+    if (message.configuration().empty()) {
+      record_probe("gather_configuration_missing");
+      wire::GatherMessage notice;  // The sender's next message then has the configuration.
+      send_message(sender, notice);
+    } else if (configuration_handler_) {
+      configuration_handler_(decode_configuration(message.configuration()));
+    }
+    return message.epoch() <= get_epoch();
+  }
+
   void send_branch(Call& call, GatherRoute route, std::optional<Failure> detour_cause) {
     const TimePoint now = get_time();
     wire::GatherMessage message;
@@ -179,10 +207,9 @@ class TreeGatherer final : public Gatherer {
     body.set_is_detour(detour_cause.has_value());
     // The message borrows the payload, which can have many megabytes.
     body.mutable_payload()->swap(call.request.payload);
-    std::string bytes = message.SerializeAsString();
-    body.mutable_payload()->swap(call.request.payload);
     const NodeId receiver = route.receiver;
-    environment_.network->send_message(receiver, Channel::kGather, std::move(bytes));
+    send_message(receiver, message);
+    body.mutable_payload()->swap(call.request.payload);
 
     // The branches share this node's bandwidth, which is taken to carry ten of them.
     const Duration transfer_time =
@@ -220,6 +247,7 @@ class TreeGatherer final : public Gatherer {
   }
 
   void handle_disconnect(NodeId peer) {
+    peer_epochs_.erase(peer);
     for (const auto& [id, call] : std::map(calls_)) {
       std::vector<Branch> failed_branches;
       for (Branch& branch : call->branches) {
@@ -269,7 +297,7 @@ class TreeGatherer final : public Gatherer {
 
   void handle_message(NodeId sender, const std::string& bytes) {
     wire::GatherMessage message;
-    if (!message.ParseFromString(bytes)) return;
+    if (!message.ParseFromString(bytes) || !adopt_configuration(sender, message)) return;
     if (message.has_call()) handle_call(sender, *message.mutable_call());
     if (message.has_answer()) {
       environment_.peer_health->clear_suspicion(sender);
@@ -363,7 +391,6 @@ class TreeGatherer final : public Gatherer {
         kFlushDelay, bind_call(call.id, [this](Call& waiting) { flush_replies(waiting); }));
   }
 
-  // NOLINTNEXTLINE(readability-make-member-function-const): it sends a message.
   void flush_replies(Call& call) {
     if (!call.parent) return;
     wire::GatherMessage message;
@@ -382,8 +409,7 @@ class TreeGatherer final : public Gatherer {
       group->add_boot_ids(reply.boot_id);
     }
     answer.mutable_refused_node_ids()->Add(call.refusals.begin(), call.refusals.end());
-    environment_.network->send_message(call.parent->node_id, Channel::kGather,
-                                       message.SerializeAsString());
+    send_message(call.parent->node_id, message);
     call.replies.clear();
     call.refusals.clear();
     call.buffered_bytes = 0;
@@ -403,6 +429,8 @@ class TreeGatherer final : public Gatherer {
   Environment& environment_;
   std::uint64_t next_call_id_;  // Starts at the boot ID, so that late answers match no new call.
   std::array<Handler, kServiceCount> handlers_;
+  std::function<void(ConfigurationPointer)> configuration_handler_;
+  std::map<NodeId, std::uint32_t> peer_epochs_;  // The last one that each has sent or been sent.
   std::set<NodeId> dead_ids_;
   std::map<std::uint64_t, std::shared_ptr<Call>> calls_;
 };

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "runtime/configuration.h"
 
 namespace neroli {
 
@@ -19,7 +19,8 @@ enum class GatherService : std::uint8_t {
   kSearch,
   kClaims,
   kListSnapshots,
-  kErasure
+  kErasure,
+  kResize
 };
 
 struct GatherReply {
@@ -42,6 +43,10 @@ struct GatherRequest {
 
 // Sends one request to many nodes and collects their replies, over a tree of grid links and around
 // relays that do not answer. A target can receive a request more than once.
+//
+// Gathers also spread the configuration: no message is processed while Environment::configuration
+// is older than its sender's. So if that has not changed during a call, no node that has replied
+// knew a newer one. Quorums rely on this; spec/resize.pml is the model.
 class Gatherer {
  public:
   // A handler calls `reply` at most once, at once or later.
@@ -54,6 +59,8 @@ class Gatherer {
   // is_sufficient holds, or at the timeout.
   virtual void gather_replies(GatherRequest request,
                               std::function<void(GatherReplies)> completion) = 0;
+  // `handler` receives each newer configuration, and must replace that of the environment.
+  virtual void set_configuration_handler(std::function<void(ConfigurationPointer)> handler) = 0;
   // These still receive requests, but do not relay them.
   virtual void set_dead_nodes(std::set<NodeId> node_ids) = 0;
 };

@@ -105,7 +105,9 @@ Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& di
   };
   environment_.node_id = node_id;
   environment_.boot_id = random_.draw_bits() | 1;
-  environment_.configuration = context.initial_configuration;
+  const auto file = context.configuration_files.find(node_id);
+  environment_.configuration =
+      file != context.configuration_files.end() ? file->second : context.initial_configuration;
   environment_.roster = std::make_shared<Roster>(environment_.configuration);
   if (node_id >= options.node_count - options.worker_count)
     environment_.worker_address = "worker" + std::to_string(node_id) + ":1";

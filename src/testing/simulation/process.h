@@ -28,6 +28,7 @@ struct SimulationContext {
   ConfigurationPointer initial_configuration = create_initial_configuration(
       options.node_count - options.worker_count - options.spare_node_count,
       options.nodes_per_machine);
+  std::map<NodeId, ConfigurationPointer> configuration_files;  // By default the initial one.
   Random random;
   EventQueue events;
   std::optional<NodeId> current_node;  // The node whose callback is running.

@@ -58,6 +58,11 @@ void Simulator::start_node(NodeId node_id) {
   const auto process = std::make_shared<Process>(context_, network_, disks_[node_id], node_id);
   processes_[node_id] = process;
   network_.attach_process(node_id, process);
+  process->get_environment().on_removal = [this, node_id, weak_process = std::weak_ptr(process)] {
+    schedule_action({}, [this, node_id, weak_process] {
+      if (weak_process.lock() == processes_[node_id]) crash_node(node_id);
+    });
+  };
   process->set_software(factory_(process->get_environment()));
 }
 

@@ -69,6 +69,11 @@ class Simulator {
   void power_off_node(NodeId node_id);
   // Starts the node with a new boot ID. Does nothing if it is running.
   void start_node(NodeId node_id);
+  // Makes the later starts of a node or worker begin with `configuration`, as its cluster.toml.
+  // A process that learns of its removal ends.
+  void set_configuration_file(NodeId node_id, ConfigurationPointer configuration) {
+    context_.configuration_files[node_id] = std::move(configuration);
+  }
   // Crashes the node if it is running, and starts it.
   void restart_node(NodeId node_id);
 

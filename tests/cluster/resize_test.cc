@@ -1,0 +1,222 @@
+// Changes of the set of nodes, each with one particular fault or none.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/errors.h"
+#include "cluster/resizing/resize_plan.h"
+#include "tests/cluster/test_cluster.h"
+#include "tests/simulation/resize_operator.h"
+
+namespace neroli {
+namespace {
+
+using simulation::ResizeOperator;
+using ::testing::ElementsAre;
+
+std::vector<NodeId> list_id_range(NodeId first_id, std::size_t count) {
+  std::vector<NodeId> ids(count);
+  std::iota(ids.begin(), ids.end(), first_id);
+  return ids;
+}
+
+class ResizeTest : public testing::Test {
+ protected:
+  void start_cluster(std::size_t node_count, std::size_t spare_node_count) {
+    cluster_.emplace(node_count, /*seed=*/1, spare_node_count);
+    cluster_->may_bootstrap = false;
+    configuration_ = cluster_->simulator.get_environment(0).configuration;
+  }
+
+  // Returns false if the cluster has not reached `last_phase` of the change after `timeout`.
+  bool resize_cluster(std::vector<NodeId> target_ids, ResizePhase last_phase = ResizePhase::kStable,
+                      Duration timeout = 20s) {
+    ResizeOperator resize(cluster_->simulator, configuration_, std::move(target_ids));
+    bool is_interrupted = false;
+    resize.set_step_hook([&](const Configuration& configuration) {
+      is_interrupted =
+          last_phase != ResizePhase::kStable && configuration.get_phase() == last_phase;
+      return !is_interrupted;
+    });
+    const bool has_ended = cluster_->simulator.run_until(
+        [&] { return is_interrupted || resize.is_finished(); }, timeout);
+    configuration_ = resize.get_configuration();
+    return has_ended;
+  }
+
+  void crash_nodes(const std::vector<NodeId>& node_ids) {
+    for (const NodeId node : node_ids) cluster_->simulator.crash_node(node);
+  }
+
+  void expect_no_service(const std::vector<NodeId>& node_ids) {
+    const auto is_healthy = [&](NodeId node) {
+      return cluster_->simulator.is_running(node) && cluster_->get_service(node).is_healthy();
+    };
+    EXPECT_FALSE(
+        cluster_->wait_until([&] { return std::ranges::any_of(node_ids, is_healthy); }, 30s));
+  }
+
+  std::optional<TestCluster> cluster_;
+  ConfigurationPointer configuration_;
+};
+
+TEST_F(ResizeTest, MoveToNewNodesKeepsJobsResultsAndRevocations) {
+  start_cluster(3, 3);
+  const Job solved = cluster_->solve_job(0, "puzzle");
+  const Job running = cluster_->submit_job(1, "held");
+  const std::string token_digest(64, 'a');
+  get_value(cluster_->call_service<std::monostate>(0, &JobService::revoke_tokens,
+                                                   std::vector{token_digest}));
+  ASSERT_TRUE(resize_cluster({3, 4, 5}));
+  EXPECT_EQ(configuration_->get_epoch(), 4);
+  ASSERT_TRUE(cluster_->wait_until([&] { return cluster_->list_running_nodes().size() == 3; }, 3s));
+  EXPECT_THAT(cluster_->list_running_nodes(), ElementsAre(3, 4, 5));
+
+  EXPECT_EQ(get_value(cluster_->get_job(3, solved.id)).outcome.value().result,
+            solved.outcome.value().result);
+  EXPECT_TRUE(cluster_->get_service(4).is_token_revoked(token_digest));
+  cluster_->wait_for_search_count(3);
+  cluster_->get_search(cluster_->searches.back().node_id).complete_search(running.id);
+  EXPECT_TRUE(get_value(cluster_->get_job(5, running.id, 5s)).outcome);
+  EXPECT_TRUE(cluster_->solve_job(4, "puzzle").outcome);
+  EXPECT_EQ(cluster_->searches.size(), 3) << "the result is reused";
+}
+
+TEST_F(ResizeTest, RecordOfTheLeavingNodesReachesAMajorityOfTheStayingOnes) {
+  start_cluster(5, 0);
+  simulation::SimulatedNetwork& network = cluster_->simulator.get_network();
+  network.partition_nodes({3, 4}, LinkState::kReset);
+  const Job job = cluster_->solve_job(0, "puzzle");
+  network.heal_links();
+  ASSERT_TRUE(resize_cluster({2, 3, 4}));
+  crash_nodes({0, 1, 2});
+  EXPECT_TRUE(get_value(cluster_->get_job(3, job.id)).outcome);
+}
+
+TEST_F(ResizeTest, JointConfigurationNeedsBothMajorities) {
+  for (const std::vector<NodeId>& absent_ids : {std::vector<NodeId>{0, 1}, {3, 4}}) {
+    start_cluster(3, 3);
+    ASSERT_TRUE(resize_cluster({3, 4, 5}, ResizePhase::kJoint));
+    cluster_->wait_until_healthy();
+    crash_nodes(absent_ids);
+    for (const NodeId node : {2, 5})
+      EXPECT_EQ(get_error(cluster_->submit_jobs(node, {{"", "puzzle", "", {}}})),
+                ServiceErrorCode::kUnavailable);
+    cluster_->simulator.start_node(absent_ids.front());
+    EXPECT_TRUE(resize_cluster({3, 4, 5}));
+  }
+}
+
+TEST_F(ResizeTest, ChangeContinuesAfterARebootOfAllNodesInAnyPhase) {
+  for (const ResizePhase phase :
+       {ResizePhase::kJoining, ResizePhase::kJoint, ResizePhase::kLeaving}) {
+    start_cluster(3, 2);
+    const Job job = cluster_->solve_job(0, "puzzle");
+    ASSERT_TRUE(resize_cluster({2, 3, 4}, phase));
+    crash_nodes(list_id_range(0, 5));
+    for (const NodeId node : list_id_range(0, 5)) {
+      cluster_->get_store(node).erase_note();
+      cluster_->simulator.start_node(node);
+    }
+    ASSERT_TRUE(resize_cluster({2, 3, 4}));
+    crash_nodes({0, 1, 2});
+    cluster_->wait_until_healthy();
+    EXPECT_TRUE(get_value(cluster_->get_job(4, job.id)).outcome);
+  }
+}
+
+TEST_F(ResizeTest, AbsentNewNodesDoNotVoteAndCanBeDropped) {
+  start_cluster(3, 4);
+  ASSERT_TRUE(resize_cluster(list_id_range(0, 7), ResizePhase::kJoining));
+  crash_nodes({3, 4, 5, 6});
+  EXPECT_FALSE(resize_cluster(list_id_range(0, 7), ResizePhase::kJoint, 5s));
+  EXPECT_TRUE(cluster_->solve_job(0, "puzzle").outcome);
+  ASSERT_TRUE(resize_cluster({0, 1, 2}));
+  EXPECT_EQ(configuration_->get_next_node_id(), 7);
+}
+
+TEST_F(ResizeTest, WipedNodeWithAStaleFileCatchesUpInTheNewConfiguration) {
+  start_cluster(3, 4);
+  ASSERT_TRUE(resize_cluster({0, 3, 4, 5, 6}));
+  crash_nodes({1, 2});
+  const Job job = cluster_->solve_job(3, "puzzle");
+  cluster_->wipe_node(0);
+  cluster_->wait_until_healthy();
+  EXPECT_EQ(*cluster_->simulator.get_environment(0).configuration, *configuration_);
+  EXPECT_EQ(cluster_->get_stored_state(0, job.id), RecordState::kComplete);
+}
+
+TEST_F(ResizeTest, RemovedNodesFormNoSecondCluster) {
+  for (const std::size_t wiped_count : {0, 1, 2, 3}) {
+    SCOPED_TRACE(testing::Message() << "wiped_count=" << wiped_count);
+    start_cluster(3, 3);
+    cluster_->solve_job(0, "puzzle");
+    ASSERT_TRUE(resize_cluster({3, 4, 5}));
+    crash_nodes({0, 1, 2});
+    cluster_->simulator.get_network().partition_nodes({0, 1, 2});
+    for (const NodeId node : {0, 1, 2})
+      node < wiped_count ? cluster_->wipe_node(node) : cluster_->simulator.start_node(node);
+    expect_no_service({0, 1, 2});
+  }
+}
+
+TEST_F(ResizeTest, NodeThatMissesItsRemovalAcceptsNothingAndEnds) {
+  start_cluster(5, 0);
+  cluster_->simulator.get_network().partition_nodes({4});
+  ASSERT_TRUE(resize_cluster({0, 1, 2}));
+  expect_no_service({4});
+  cluster_->simulator.get_network().heal_links();
+  EXPECT_TRUE(cluster_->wait_until([&] { return !cluster_->simulator.is_running(4); }, 5s));
+}
+
+TEST_F(ResizeTest, NoRequestWaitsLongDuringAChangeAcrossTheMeshLimit) {
+  start_cluster(9, 55);
+  simulation::Simulator& simulator = cluster_->simulator;
+  std::size_t job_count = 0;
+  for (const std::vector<NodeId>& target_ids : {list_id_range(0, 64), list_id_range(55, 9)}) {
+    ResizeOperator resize(simulator, configuration_, target_ids);
+    const Duration deadline = simulator.get_time() + 10s;
+    while (!resize.is_finished()) {
+      const Duration start_time = simulator.get_time();
+      ASSERT_LT(start_time, deadline);
+      const std::string name = std::to_string(++job_count);
+      const NodeId node = target_ids.front();
+      const Job job = get_value(cluster_->submit_jobs(node, {{"", name, name, {}}})).at(0);
+      EXPECT_TRUE(get_value(cluster_->get_job(node, job.id, 30s)).outcome);
+      EXPECT_LT(simulator.get_time() - start_time, 1s);
+    }
+    configuration_ = resize.get_configuration();
+    simulator.run_for(2s);
+    cluster_->wait_until_healthy();
+    EXPECT_EQ(cluster_->list_running_nodes(), target_ids);
+  }
+}
+
+TEST(ResizePlanTest, RejectsReusedIdsAndAddresses) {
+  const Configuration current(4, ResizePhase::kStable, {{0, "a", "a:1", "a:2"}, {3}}, 5);
+  EXPECT_EQ(plan_next_configuration(current, current.get_nodes()), nullptr);
+  EXPECT_THROW(plan_next_configuration(current, {}), InputError);
+  EXPECT_THROW(plan_next_configuration(current, {{0}, {4}}), InputError);
+  EXPECT_THROW(plan_next_configuration(current, {{5}, {5}}), InputError);
+  EXPECT_THROW(plan_next_configuration(current, {{5, "a", "a:1", "a:3"}}), InputError);
+  EXPECT_THROW(plan_next_configuration(current, {{UINT32_MAX}}), InputError);
+}
+
+TEST(ResizePlanTest, AnotherTargetReplacesOnlyAChangeThatIsNotJoint) {
+  const ConfigurationPointer joining =
+      plan_next_configuration(*create_initial_configuration(2), {{1}, {2}});
+  const ConfigurationPointer replaced = plan_next_configuration(*joining, {{0}, {3}});
+  EXPECT_EQ(replaced->get_phase(), ResizePhase::kJoining);
+  EXPECT_THAT(replaced->get_node_ids(), ElementsAre(0, 1, 3));
+
+  const ConfigurationPointer joint = plan_next_configuration(*joining, {{1}, {2}});
+  EXPECT_THAT(joint->get_voter_sets(), ElementsAre(ElementsAre(0, 1), ElementsAre(1, 2)));
+  const ConfigurationPointer leaving = plan_next_configuration(*joint, {{0}, {3}});
+  EXPECT_THAT(leaving->get_voter_sets(), ElementsAre(ElementsAre(1, 2)));
+  EXPECT_THAT(plan_next_configuration(*leaving, {})->get_node_ids(), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace neroli

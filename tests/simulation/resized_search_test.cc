@@ -1,0 +1,92 @@
+// Distributed searches that run while the nodes change.
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "tests/simulation/large_job.h"
+#include "tests/simulation/resize_operator.h"
+
+namespace neroli::simulation {
+namespace {
+
+Scenario create_resize_scenario(std::size_t node_count, std::size_t spare_node_count,
+                                std::size_t worker_count = 0, std::uint64_t seed = 1) {
+  Scenario scenario = create_large_job_scenario(node_count + spare_node_count + worker_count, seed);
+  scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+  scenario.options.spare_node_count = spare_node_count;
+  scenario.options.worker_count = worker_count;
+  return scenario;
+}
+
+// Makes the nodes from `first_id` to before `end_id` the cluster. Node `known_id` is in it now.
+void resize_to_range(RunningJob& job, NodeId known_id, NodeId first_id, NodeId end_id) {
+  std::vector<NodeId> ids(end_id - first_id);
+  std::iota(ids.begin(), ids.end(), first_id);
+  const ResizeOperator resize(job.simulator, job.simulator.get_environment(known_id).configuration,
+                              ids);
+  ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 30s));
+  ASSERT_FALSE(job.wait_for_depth(first_id, 0).has_ended());
+}
+
+void wait_for_member_count(RunningJob& job, NodeId node_id, std::size_t min_count) {
+  const Job running = job.wait_for_job(node_id, [=](const Job& current) {
+    return current.has_ended() || (current.progress && current.progress->node_count >= min_count);
+  });
+  EXPECT_FALSE(running.has_ended());
+}
+
+void expect_single_expansion(RunningJob& job, NodeId node_id) {
+  const SearchStatistics statistics = job.verify_result(node_id);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(statistics.positions_expanded, get_large_job_puzzle().result.reachable_positions);
+}
+
+TEST(ResizedSearchTest, MoveToNewNodesRepeatsNoWork) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    RunningJob job(create_resize_scenario(3, 3, /*worker_count=*/0, seed));
+    resize_to_range(job, 0, 3, 6);
+    expect_single_expansion(job, 3);
+  }
+}
+
+TEST(ResizedSearchTest, SearchOfASingleNodeSpreadsToNewNodesAndReturnsToOne) {
+  RunningJob job(create_resize_scenario(1, 4), /*depth=*/10);
+  resize_to_range(job, 0, 0, 5);
+  wait_for_member_count(job, 0, 5);
+  resize_to_range(job, 0, 4, 5);
+  expect_single_expansion(job, 4);
+}
+
+TEST(ResizedSearchTest, SearchCrossesTheMeshLimitInBothDirections) {
+  RunningJob job(create_resize_scenario(5, 35), /*depth=*/10);
+  resize_to_range(job, 0, 2, 40);
+  wait_for_member_count(job, 2, 20);
+  resize_to_range(job, 2, 35, 40);
+  expect_single_expansion(job, 35);
+}
+
+TEST(ResizedSearchTest, WorkersFollowAMove) {
+  RunningJob job(create_resize_scenario(3, 3, /*worker_count=*/2), /*depth=*/10);
+  resize_to_range(job, 0, 3, 6);
+  wait_for_member_count(job, 3, 5);
+  expect_single_expansion(job, 3);
+  EXPECT_EQ(job.cluster.get_service(3).get_cluster_status().workers.size(), 2);
+}
+
+TEST(ResizedSearchTest, SearchSurvivesTheLossOfItsDriverInAnyPhase) {
+  for (const ResizePhase phase :
+       {ResizePhase::kJoining, ResizePhase::kJoint, ResizePhase::kLeaving}) {
+    RunningJob job(create_resize_scenario(3, 3));
+    ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration, {3, 4, 5});
+    resize.set_step_hook([&](const Configuration& configuration) {
+      if (configuration.get_phase() == phase) job.simulator.power_off_node(0);
+      return true;
+    });
+    ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 60s));
+    EXPECT_LE(job.verify_result(3).recoveries, 2);
+  }
+}
+
+}  // namespace
+}  // namespace neroli::simulation
