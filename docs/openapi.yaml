@@ -441,6 +441,39 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+  /v1/cluster/configuration:
+    get:
+      summary: The newest committed list of nodes
+      responses:
+        "200": {$ref: "#/components/responses/Configuration"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+    post:
+      summary: Take one step of a resize
+      description: >-
+        `neroli cluster resize` repeats this request until the reply is stable and has `nodes`. It
+        changes nothing unless the cluster is in `epoch`. A resize that is joint is finished first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [epoch, nodes]
+              properties:
+                epoch: {type: integer}
+                nodes:
+                  type: array
+                  description: The target. The ID of a new node is at least `next_node_id`.
+                  items: {$ref: "#/components/schemas/ConfiguredNode"}
+      responses:
+        "200": {$ref: "#/components/responses/Configuration"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/cluster/revocations:
     post:
       summary: Revoke client tokens forever
@@ -629,6 +662,25 @@ components:
         text/plain:
           schema: {type: string}
   responses:
+    Configuration:
+      description: The committed configuration.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [epoch, phase, next_node_id, nodes, awaited_node_ids]
+            properties:
+              epoch: {type: integer}
+              phase: {type: string, enum: [stable, joining, joint, leaving]}
+              next_node_id: {type: integer}
+              nodes:
+                type: array
+                items: {$ref: "#/components/schemas/ConfiguredNode"}
+              awaited_node_ids:
+                type: array
+                description: If any, the step was not taken, and waits for these nodes.
+                items: {type: integer}
     Job:
       description: The job.
       content:
@@ -1084,6 +1136,16 @@ components:
         token_digests:
           type: array
           items: {type: string, pattern: "^[0-9a-f]{64}$", description: The SHA-256 of a token.}
+    ConfiguredNode:
+      type: object
+      additionalProperties: false
+      required: [id, peer_address, http_address, machine]
+      properties:
+        id: {type: integer}
+        peer_address: {type: string}
+        http_address: {type: string}
+        machine: {type: string}
+        change: {type: string, enum: [stays, joins, leaves], description: Ignored in a request.}
     Cluster:
       type: object
       additionalProperties: false
@@ -1096,6 +1158,8 @@ components:
         version: {type: string}
         thread_count: {type: integer, description: The `--threads` of this node.}
         wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
+        epoch: {type: integer, description: Of the newest configuration that this node knows.}
+        phase: {type: string, enum: [stable, joining, joint, leaving]}
         awaited_node_ids:
           type: array
           description: The absent nodes, while a running majority is not ready.
@@ -1130,5 +1194,6 @@ components:
               peer_address: {type: string}
               http_address: {type: string}
               machine: {type: string}
+              change: {type: string, enum: [stays, joins, leaves]}
               state: {type: string, enum: [up, down]}
               is_ready: {type: boolean, description: It has caught up and can store records.}

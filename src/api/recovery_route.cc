@@ -1,7 +1,5 @@
 #include "api/recovery_route.h"
 
-#include <fmt/core.h>
-
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -10,23 +8,25 @@
 namespace neroli {
 
 void serve_cluster_recovery(JobService& service, const ApiCallPointer& call) {
-  const std::size_t node_count = service.get_cluster_status().nodes.size();
-  const auto create_error = [node_count] {
+  const ConfigurationPointer configuration = service.get_cluster_status().configuration;
+  const auto create_error = [] {
     return ApiError(
         ErrorCode::kInvalidRequest,
-        fmt::format(R"(the body must be {{"without": [ID, ...]}}, with fewer than half )"
-                    "of the node IDs 0 to {}",
-                    node_count - 1));
+        R"(the body must be {"without": [ID, ...]}, with the IDs of fewer than half of the nodes)");
   };
   const auto body = nlohmann::json::parse(call->request->body, nullptr, /*allow_exceptions=*/false);
   if (body.size() != 1 || !body.contains("without") || !body.at("without").is_array())
     throw create_error();
   std::set<NodeId> node_ids;
   for (const nlohmann::json& id : body.at("without")) {
-    if (!id.is_number_unsigned() || id.get<std::uint64_t>() >= node_count) throw create_error();
+    if (!id.is_number_unsigned() || id.get<std::uint64_t>() >= kMinWorkerId ||
+        !configuration->contains(id.get<NodeId>()))
+      throw create_error();
     node_ids.insert(id.get<NodeId>());
   }
-  if (node_ids.empty() || 2 * node_ids.size() >= node_count) throw create_error();
+  std::vector<NodeId> remaining_ids = configuration->get_node_ids();
+  std::erase_if(remaining_ids, [&](NodeId id) { return node_ids.contains(id); });
+  if (node_ids.empty() || !configuration->is_quorum(remaining_ids)) throw create_error();
   service.recover_without_nodes(node_ids);
   call->respond(create_json_response(200, {{"without", node_ids}}));
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "api/configuration_routes.h"
 #include "api/deletion_routes.h"
 #include "api/generation_route.h"
 #include "api/job_routes.h"
@@ -18,6 +19,8 @@ namespace {
 
 constexpr std::string_view kJobPathPrefix = "/v1/jobs/";
 constexpr std::string_view kBatchReadPath = "/v1/batch/get";
+constexpr std::string_view kConfigurationPath = "/v1/cluster/configuration";
+constexpr std::size_t kMaxConfigurationBodySize = std::size_t{1} << 20;
 constexpr std::string_view kHealthPath = "/healthz";
 // For this long after its start, a node that is not yet healthy delays job requests instead of
 // refusing them, so that a client of a new cluster need not poll.
@@ -115,6 +118,13 @@ std::vector<Route> list_routes(const RouterContext& context) {
        bind_service(serve_token_revocation),
        {},
        kMaxSmallBodySize},
+      {"GET", kConfigurationPath, kAdmins, bind_service(serve_configuration)},
+      {"POST",
+       kConfigurationPath,
+       kAdmins,
+       bind_service(serve_resize_step),
+       {},
+       kMaxConfigurationBodySize},
       {"GET", "/v1/cluster", kAllRoles, serve_cluster_status, {}, 0, false, true},
       {"GET", "/metrics", kReadersOfAllJobs, serve_metrics, {}, 0, false, true},
   };

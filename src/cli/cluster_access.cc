@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
-#include <numeric>
 #include <thread>
 #include <utility>
 
@@ -25,6 +24,7 @@ constexpr std::chrono::seconds kHealthWarningDelay{12};
 
 NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token, NodeId node_id) {
   NodeStatus status;
+  status.id = node_id;
   try {
     const client::Response response =
         client::HttpConnection(endpoint, token)
@@ -50,6 +50,7 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
       status.detail = "catching up, or without a majority" +
                       format_awaited_nodes(body.value("awaited_node_ids", std::vector<NodeId>{}));
     }
+    status.epoch = body.value("epoch", std::uint32_t{0});
     status.version = body.value("version", "");
     // Release 0.1.0 has version 1 and does not report it.
     status.has_other_wire_protocol = body.value("wire_protocol_version", 1) != kProtocolVersion;
@@ -68,45 +69,57 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
   return status;
 }
 
-std::vector<NodeStatus> probe_endpoints(const std::vector<client::Endpoint>& endpoints,
-                                        std::span<const NodeId> node_ids,
-                                        const std::string& token) {
+std::vector<NodeStatus> probe_endpoints(const ClusterConfig& config,
+                                        std::span<const NodeId> node_ids, const std::string& token,
+                                        bool accepts_expired_certificate) {
   std::vector<NodeStatus> statuses(node_ids.size());
   run_indexed_tasks(node_ids.size(), [&](std::size_t index) {
-    const NodeId node_id = node_ids[index];
-    statuses[index] = probe_node(endpoints[node_id], token, node_id);
+    client::Endpoint endpoint = create_endpoint(config, node_ids[index]);
+    endpoint.accepts_expired_certificate = accepts_expired_certificate;
+    statuses[index] = probe_node(endpoint, token, node_ids[index]);
   });
   return statuses;
 }
 
 }  // namespace
 
+client::Endpoint create_endpoint(const ClusterConfig& config, NodeId node_id) {
+  const NodeConfig& node = config.get_node(node_id);
+  return {node.http_address, uses_https(node) ? config.http_ca_file : "",
+          format_cluster_id(config.cluster_id)};
+}
+
 client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
   client::ClusterAccess access;
   access.read_token = [config] { return read_api_token(config); };
-  for (const NodeConfig& node : config.nodes) {
-    access.endpoints.push_back({node.http_address, uses_https(node) ? config.http_ca_file : "",
-                                format_cluster_id(config.cluster_id)});
-  }
+  for (const NodeConfig& node : config.nodes)
+    access.endpoints.push_back(create_endpoint(config, node.id));
   return access;
 }
 
 std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids) {
-  return probe_endpoints(create_cluster_access(config).endpoints, node_ids, read_api_token(config));
+  return probe_endpoints(config, node_ids, read_api_token(config),
+                         /*accepts_expired_certificate=*/false);
 }
 
 std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
                                           std::span<const NodeId> node_ids,
                                           const std::string& confirmation_token) {
-  std::vector<client::Endpoint> endpoints = create_cluster_access(config).endpoints;
-  for (client::Endpoint& endpoint : endpoints) endpoint.accepts_expired_certificate = true;
-  return probe_endpoints(endpoints, node_ids, confirmation_token);
+  return probe_endpoints(config, node_ids, confirmation_token,
+                         /*accepts_expired_certificate=*/true);
 }
 
 std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config) {
-  std::vector<NodeId> node_ids(config.nodes.size());
-  std::iota(node_ids.begin(), node_ids.end(), 0);
-  return probe_nodes(config, node_ids);
+  return probe_nodes(config, config.list_ids());
+}
+
+bool has_quorum(const ClusterConfig& config, std::span<const NodeStatus> statuses,
+                NodeState state) {
+  std::vector<NodeId> node_ids;
+  for (const NodeStatus& status : statuses) {
+    if (status.state >= state) node_ids.push_back(status.id);
+  }
+  return create_configuration(config)->is_quorum(node_ids);
 }
 
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
@@ -140,13 +153,23 @@ void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_id
 void warn_of_absent_nodes(const ClusterConfig& config) {
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
   std::vector<NodeId> absent_ids;
-  for (NodeId id = 0; id < statuses.size(); ++id) {
-    if (statuses[id].state == NodeState::kHealthy) return;
-    if (statuses[id].state == NodeState::kUnreachable) absent_ids.push_back(id);
+  for (const NodeStatus& status : statuses) {
+    if (status.state == NodeState::kHealthy) return;
+    if (status.state == NodeState::kUnreachable) absent_ids.push_back(status.id);
   }
-  if (absent_ids.empty() || 2 * absent_ids.size() >= statuses.size()) return;
+  if (absent_ids.empty() || !has_quorum(config, statuses, NodeState::kUnhealthy)) return;
   print_warning("no node is healthy yet. If `cluster status` shows that this lasts" +
                 format_awaited_nodes(absent_ids).replace(0, 1, ","));
+}
+
+void warn_of_other_configuration(const ClusterConfig& config,
+                                 std::span<const NodeStatus> statuses) {
+  if (config.phase != ResizePhase::kStable) {
+    print_warning("a resize is unfinished: repeat `cluster resize` unless it is still running");
+  } else if (std::ranges::max(statuses, {}, &NodeStatus::epoch).epoch > config.epoch) {
+    print_warning(
+        "this cluster.toml predates a resize: get the new one, or repeat `cluster resize`");
+  }
 }
 
 std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
@@ -163,8 +186,7 @@ bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority) {
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
   if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
       status != statuses.end()) {
-    throw InputError(
-        fmt::format("node {}: {}; {}", status - statuses.begin(), status->detail, kResizeAdvice));
+    throw InputError(fmt::format("node {}: {}; {}", status->id, status->detail, kResizeAdvice));
   }
   const auto compatible_count = std::ranges::count_if(statuses, [](const NodeStatus& status) {
     return status.state != NodeState::kUnreachable && !status.has_other_wire_protocol;

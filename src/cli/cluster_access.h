@@ -12,6 +12,7 @@
 
 namespace neroli::cli {
 
+client::Endpoint create_endpoint(const ClusterConfig& config, NodeId node_id);
 // Throws InputError if the token cannot be read.
 client::ClusterAccess create_cluster_access(const ClusterConfig& config);
 
@@ -22,6 +23,7 @@ enum class NodeState : std::uint8_t {
 };
 
 struct NodeStatus {
+  NodeId id = 0;
   NodeState state = NodeState::kUnreachable;
   std::string detail;  // Why the node is not healthy.
   std::string version;
@@ -30,6 +32,7 @@ struct NodeStatus {
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   std::optional<NodeId> coordinator_id;
   std::map<NodeId, std::string> worker_addresses;
+  std::uint32_t epoch = 0;
 };
 
 // Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.
@@ -41,11 +44,17 @@ std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
                                           std::span<const NodeId> node_ids,
                                           const std::string& confirmation_token);
 
+// Returns true if the nodes of `statuses` that are in `state` or a better one are a quorum.
+bool has_quorum(const ClusterConfig& config, std::span<const NodeStatus> statuses, NodeState state);
+
 // Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s.
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids);
 
 // Names the absent nodes if a majority runs, but none of it is healthy.
 void warn_of_absent_nodes(const ClusterConfig& config);
+
+// Warns if a resize is unfinished, or if a node of `statuses` knows of one that `config` lacks.
+void warn_of_other_configuration(const ClusterConfig& config, std::span<const NodeStatus> statuses);
 
 // Returns those of `node_ids` that answer as nodes of this cluster.
 std::vector<NodeId> find_running_nodes(const ClusterConfig& config,

@@ -30,6 +30,7 @@ struct ClusterOptions {
   std::string token_name;
   std::string token_role;  // Empty if it is not given.
   bool reuses_token_name = false;
+  bool skips_launch = false;  // Another program starts the nodes that a resize adds.
   // The nodes run on this machine, and the command does not wait for the rest of the cluster.
   bool is_this_host = false;
 };

@@ -49,12 +49,12 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
   Clock::duration remaining_time = access_.retry_timeout;
   // Only attempts use extra_timeout, so it does not delay the report of refused connections.
   Clock::duration remaining_extra_time = extra_timeout;
-  const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
   bool accepts_slow_reply = has_slow_link_;
   std::string last_failure;
   while (true) {
+    const std::size_t attempts_per_pass = get_attempts_per_pass();
     std::size_t refusal_count = 0;
     std::size_t bad_request_count = 0;
     std::size_t slow_reply_count = 0;
@@ -110,14 +110,18 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
       if (message) node_failure = last_failure;
       switch_node();
     }
+    if (refresh_endpoints()) continue;
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
     if (slow_reply_count > 0 && !accepts_slow_reply) {
       accepts_slow_reply = true;
       has_slow_link_ = 2 * slow_reply_count > attempts_per_pass;
     } else if (remaining_time <= Clock::duration::zero()) {
       if (refusal_count > 0) throw InputError(refusal);
-      throw UnavailableError(fmt::format("the cluster is unavailable ({})",
-                                         node_failure.empty() ? last_failure : node_failure));
+      throw UnavailableError(fmt::format("the cluster is unavailable ({}){}",
+                                         node_failure.empty() ? last_failure : node_failure,
+                                         node_failure.empty() && access_.read_endpoints
+                                             ? "; if it has been resized, get its new cluster.toml"
+                                             : ""));
     }
     std::this_thread::sleep_for(backoff);
     remaining_time -= backoff;
@@ -133,6 +137,19 @@ std::size_t FailoverClient::get_attempts_per_pass() const {
 bool FailoverClient::refresh_token() {
   const std::string previous_token = std::exchange(token_, access_.read_token());
   return token_ != previous_token;
+}
+
+bool FailoverClient::refresh_endpoints() {
+  if (!access_.read_endpoints) return false;
+  std::vector<Endpoint> endpoints = access_.read_endpoints();
+  if (std::ranges::is_permutation(endpoints, access_.endpoints, {}, &Endpoint::address,
+                                  &Endpoint::address)) {
+    return false;
+  }
+  std::ranges::shuffle(endpoints, std::random_device());
+  access_.endpoints = std::move(endpoints);
+  switch_node();
+  return true;
 }
 
 void FailoverClient::switch_node() {

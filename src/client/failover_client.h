@@ -43,6 +43,8 @@ struct ClusterAccess {
   std::chrono::milliseconds retry_timeout{10'000};
   // True if every unfinished job is this client's, so that a full queue is no outage.
   bool owns_queue = false;
+  // Optional. Called after each pass without an answer, because the cluster may have been resized.
+  std::function<std::vector<Endpoint>()> read_endpoints = nullptr;
 };
 
 // Returns true for an HTTP status that leaves the outcome of a request unknown.
@@ -87,6 +89,8 @@ class FailoverClient {
  private:
   // Returns true if the token has changed.
   bool refresh_token();
+  // Returns true if the endpoints have changed.
+  bool refresh_endpoints();
 
   ClusterAccess access_;
   std::string token_;

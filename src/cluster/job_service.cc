@@ -19,6 +19,7 @@
 #include "cluster/resizing/resizer.h"
 #include "cluster/scheduling/admission.h"
 #include "cluster/token_revocations.h"
+#include "jobs/configuration_record.h"
 #include "jobs/record_import.h"
 
 namespace neroli {
@@ -94,8 +95,8 @@ class ReplicatedJobService final : public JobService {
                   [this] { handle_readiness_change(); }}),
         context_{environment, *gatherer_, timers_, replica_, membership_, metrics_},
         membership_(environment, *gatherer_, metrics_,
-                    {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); },
-                     std::move(is_opening_store)}),
+                    {[this] { return replica_.is_ready() && !resizer_.is_drained(); },
+                     [this] { handle_view_update(); }, std::move(is_opening_store)}),
         record_server_(context_, membership_),
         catch_up_(context_, membership_),
         anti_entropy_(context_, membership_),

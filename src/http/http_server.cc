@@ -14,6 +14,7 @@
 
 #include "base/errors.h"
 #include "http/http_stream.h"
+#include "net/certificate.h"
 #include "net/openssl_support.h"
 #include "storage/file_descriptor.h"
 
@@ -431,7 +432,8 @@ ssl::context load_tls_context(const HttpServerOptions& options) {
   try {
     // OpenSSL's own reads do not distinguish an I/O error from an invalid file.
     constexpr std::size_t kMaxPemSize = std::size_t{8} << 20;
-    const std::string certificate = read_input_file(options.certificate_file, kMaxPemSize);
+    const std::string certificate = select_certificate_chain(
+        read_input_file(options.certificate_file, kMaxPemSize), options.certificate_host);
     const std::string private_key = read_input_file(options.private_key_file, kMaxPemSize);
     context.use_certificate_chain(boost::asio::buffer(certificate));
     context.use_private_key(boost::asio::buffer(private_key), ssl::context::pem);

@@ -23,6 +23,7 @@ struct HttpServerOptions {
   std::optional<int> listener_descriptor;
   std::filesystem::path certificate_file;  // Empty: plain HTTP.
   std::filesystem::path private_key_file;
+  std::string certificate_host;  // See select_certificate_chain.
   // At this count, a new connection replaces the one that has waited longest for a request.
   // Requests other than those for monitoring get 503 once they occupy seven eighths of it.
   std::size_t max_connection_count = 1024;

@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/probe.h"
+#include "jobs/configuration_record.h"
 #include "jobs/job_query.h"
 #include "jobs/outcome_codec.h"
 #include "jobs/tombstone.h"
@@ -119,6 +120,8 @@ StoredRecord decode_metadata(const std::string& bytes) {
       fields.state() > static_cast<std::uint32_t>(kHighestRecordState)) {
     throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
   }
+  if (fields.state() != 0 && fields.id().starts_with(kConfigurationIdPrefix))
+    throw CorruptDataError("job record has the ID of a configuration");
   if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
     throw CorruptDataError("complete job record has no outcome");
   }

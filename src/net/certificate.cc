@@ -41,13 +41,29 @@ OpenSslPointer<BIO, BIO_free> create_pem_reader(const std::string& pem) {
   return bio;
 }
 
+using CertificatePointer = OpenSslPointer<X509, X509_free>;
+using KeyPointer = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
+
+int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_write*/, void* /*data*/) {
+  return -1;
+}
+
+// Returns null at the end of `reader`, or if its text is invalid.
+CertificatePointer read_certificate(BIO* reader) {
+  CertificatePointer certificate(PEM_read_bio_X509(reader, nullptr, refuse_passphrase, nullptr));
+  ERR_clear_error();
+  return certificate;
+}
+
+KeyPointer parse_key(const std::string& pem) {
+  return KeyPointer(
+      PEM_read_bio_PrivateKey(create_pem_reader(pem).get(), nullptr, refuse_passphrase, nullptr));
+}
+
 // Returns null unless `files` has a certificate and its unencrypted private key.
-OpenSslPointer<X509, X509_free> parse_key_pair(const CertificateFiles& files) {
-  pem_password_cb* const refuse_passphrase = [](char*, int, int, void*) { return -1; };
-  OpenSslPointer<X509, X509_free> certificate(PEM_read_bio_X509(
-      create_pem_reader(files.certificate_pem).get(), nullptr, refuse_passphrase, nullptr));
-  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(PEM_read_bio_PrivateKey(
-      create_pem_reader(files.private_key_pem).get(), nullptr, refuse_passphrase, nullptr));
+CertificatePointer parse_key_pair(const CertificateFiles& files) {
+  CertificatePointer certificate = read_certificate(create_pem_reader(files.certificate_pem).get());
+  const KeyPointer key = parse_key(files.private_key_pem);
   if (certificate && key && X509_check_private_key(certificate.get(), key.get()) == 1) {
     return certificate;
   }
@@ -55,11 +71,29 @@ OpenSslPointer<X509, X509_free> parse_key_pair(const CertificateFiles& files) {
   return nullptr;
 }
 
-}  // namespace
+std::string format_certificate(X509* certificate) {
+  return write_pem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
+}
 
-CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts) {
-  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(
-      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+bool is_generated_certificate(X509* certificate) {
+  if (certificate == nullptr || X509_self_signed(certificate, /*verify_signature=*/0) != 1)
+    return false;
+  std::array<char, 128> buffer{};
+  const std::string_view subject =
+      X509_NAME_oneline(X509_get_subject_name(certificate), buffer.data(), buffer.size());
+  const std::string prefix = std::string("/CN=") + kCommonNamePrefix;
+  return subject.starts_with(prefix) &&
+         subject.size() == prefix.size() + (2 * kCommonNameRandomSize) &&
+         subject.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
+}
+
+bool names_host(X509* certificate, const std::string& host) {
+  return (is_ip_literal(host)
+              ? X509_check_ip_asc(certificate, host.c_str(), 0)
+              : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
+}
+
+std::string sign_certificate(EVP_PKEY* key, const std::set<std::string>& hosts) {
   const OpenSslPointer<X509, X509_free> owned_certificate(X509_new());
   X509* const certificate = owned_certificate.get();
   CHECK_OPENSSL(key && certificate);
@@ -73,7 +107,7 @@ CertificateFiles create_self_signed_certificate(const std::set<std::string>& hos
   CHECK_OPENSSL(X509_set_version(certificate, X509_VERSION_3) == 1 &&
                 ASN1_INTEGER_set(X509_get_serialNumber(certificate), 1) == 1 &&
                 X509_set_issuer_name(certificate, name) == 1 &&
-                X509_set_pubkey(certificate, key.get()) == 1 &&
+                X509_set_pubkey(certificate, key) == 1 &&
                 X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) &&
                 X509_gmtime_adj(X509_getm_notAfter(certificate), kValidityDays * kSecondsPerDay));
 
@@ -86,29 +120,49 @@ CertificateFiles create_self_signed_certificate(const std::set<std::string>& hos
                 fmt::format("{}", fmt::join(alternative_names, ",")));
   add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, NID_ext_key_usage, "serverAuth");
-  CHECK_OPENSSL(X509_sign(certificate, key.get(), EVP_sha256()) > 0);
+  CHECK_OPENSSL(X509_sign(certificate, key, EVP_sha256()) > 0);
 
+  return format_certificate(certificate);
+}
+
+}  // namespace
+
+CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts) {
+  const KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   CertificateFiles files;
-  files.certificate_pem = write_pem([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
+  files.certificate_pem = sign_certificate(key.get(), hosts);
   files.private_key_pem = write_pem([&](BIO* bio) {
     return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
   return files;
 }
 
+std::string append_self_signed_certificate(const CertificateFiles& files,
+                                           const std::set<std::string>& hosts) {
+  const std::string separator = files.certificate_pem.ends_with('\n') ? "" : "\n";
+  return files.certificate_pem + separator +
+         sign_certificate(parse_key(files.private_key_pem).get(), hosts);
+}
+
+std::string select_certificate_chain(const std::string& pem, const std::string& host) {
+  const auto reader = create_pem_reader(pem);
+  while (const CertificatePointer certificate = read_certificate(reader.get())) {
+    if (!is_generated_certificate(certificate.get())) break;
+    if (names_host(certificate.get(), host)) return format_certificate(certificate.get());
+  }
+  return pem;
+}
+
+bool has_certificate_for_host(const std::string& pem, const std::string& host) {
+  const std::string chain = select_certificate_chain(pem, host);
+  const CertificatePointer certificate = read_certificate(create_pem_reader(chain).get());
+  return certificate && names_host(certificate.get(), host);
+}
+
 bool is_key_pair(const CertificateFiles& files) { return parse_key_pair(files) != nullptr; }
 
 bool is_generated_key_pair(const CertificateFiles& files) {
-  const OpenSslPointer<X509, X509_free> certificate = parse_key_pair(files);
-  if (!certificate || X509_self_signed(certificate.get(), /*verify_signature=*/0) != 1)
-    return false;
-  std::array<char, 128> buffer{};
-  const std::string_view subject =
-      X509_NAME_oneline(X509_get_subject_name(certificate.get()), buffer.data(), buffer.size());
-  const std::string prefix = std::string("/CN=") + kCommonNamePrefix;
-  return subject.starts_with(prefix) &&
-         subject.size() == prefix.size() + (2 * kCommonNameRandomSize) &&
-         subject.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
+  return is_generated_certificate(parse_key_pair(files).get());
 }
 
 }  // namespace neroli

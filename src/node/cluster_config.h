@@ -12,7 +12,6 @@
 
 namespace neroli {
 
-inline constexpr std::size_t kMaxNodeCount = 4096;
 inline constexpr const char* kClusterConfigFileName = "cluster.toml";
 // The defaults of the file keys, relative to the directory of cluster.toml.
 inline constexpr const char* kSecretFileName = "secret";
@@ -24,8 +23,7 @@ inline constexpr std::size_t kMinCredentialSize = 16;
 
 // Ends each error about a changed set of nodes.
 inline constexpr const char* kResizeAdvice =
-    "the set of nodes cannot change: restore cluster.toml, and resize with `neroli export`, "
-    "`neroli cluster up` in a new --dir and `neroli import`";
+    "the set of nodes cannot be edited: restore cluster.toml, and run `neroli cluster resize`";
 
 struct NodeConfig {
   NodeId id = 0;
@@ -35,14 +33,26 @@ struct NodeConfig {
   // The value of `data_dir`, or empty. It is absolute, or relative to the directory of cluster.toml
   // on the node's machine.
   std::filesystem::path data_directory{};
+  NodeChange change = NodeChange::kStays;
   bool operator==(const NodeConfig&) const = default;
 };
 
-// A validated cluster.toml. It holds no secret, and the path of each file is absolute.
+// A validated cluster.toml. It holds no secret, and the path of each file is absolute. Its nodes
+// are those of one epoch; a process follows any newer one that its store or a peer shows.
 struct ClusterConfig {
-  // A hash of `cluster_nonce` and the set of node IDs. Addresses and machines can change under it.
+  // Returns null if the ID is not listed.
+  [[nodiscard]] const NodeConfig* find_node(NodeId id) const;
+  // Throws InputError if the ID is not listed.
+  [[nodiscard]] const NodeConfig& get_node(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> list_ids() const;
+
+  // A hash of `cluster_nonce` and the first number of nodes. Nothing changes it.
   std::uint64_t cluster_id = 0;
-  std::vector<NodeConfig> nodes;      // Indexed by NodeId.
+  std::uint32_t epoch = 0;
+  ResizePhase phase = ResizePhase::kStable;
+  NodeId next_node_id = 0;
+  bool may_bootstrap = true;          // Nodes without any data may start an empty cluster.
+  std::vector<NodeConfig> nodes;      // By ascending ID. After a resize, the IDs can have gaps.
   std::filesystem::path secret_file;  // The key that authenticates nodes; clients do not need it.
   std::filesystem::path token_file;
   // The three files below are used only for nodes where uses_https holds.
@@ -52,7 +62,11 @@ struct ClusterConfig {
   std::filesystem::path http_ca_file;
 };
 
+ConfiguredNode convert_node_config(const NodeConfig& node);
 ConfigurationPointer create_configuration(const ClusterConfig& config);
+
+// Returns the value of `checksum` in the table [resize], which covers all that decides a quorum.
+std::string compute_resize_checksum(const ClusterConfig& config);
 
 // Returns a new value of `cluster_nonce`, which is valid only with `node_count` nodes.
 std::string generate_cluster_nonce(std::size_t node_count);
@@ -66,7 +80,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& config_file);
 // Throws InputError unless 1 <= node_count <= kMaxNodeCount.
 void validate_node_count(std::size_t node_count);
 
-// Throws InputError unless the IDs are 0 to N-1 in order and no two addresses are equal.
+// Throws InputError unless the IDs ascend and no two addresses are equal.
 void validate_node_configs(const std::vector<NodeConfig>& nodes);
 
 // Returns the node's data_directory, or by default node-ID.

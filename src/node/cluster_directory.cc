@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "api/configuration_json.h"
 #include "base/errors.h"
 #include "net/certificate.h"
 #include "net/openssl_support.h"
@@ -18,6 +19,8 @@ namespace neroli {
 namespace {
 
 constexpr mode_t kPublicMode = 0644;
+constexpr const char* kNoBootstrapLine =
+    "may_bootstrap = false  # The cluster has started, so nodes without data start no other one.";
 
 std::string format_key_value(std::string_view key, const std::string& value) {
   std::ostringstream stream;
@@ -25,12 +28,8 @@ std::string format_key_value(std::string_view key, const std::string& value) {
   return stream.str();
 }
 
-std::string format_config(const std::vector<NodeConfig>& nodes) {
-  std::string text = fmt::format(
-      "# The nonce and the set of node IDs identify the cluster: do not change them.\n"
-      "# Addresses and machines can be edited.\n"
-      "cluster_nonce = \"{}\"\n",
-      generate_cluster_nonce(nodes.size()));
+std::string format_nodes(const std::vector<NodeConfig>& nodes) {
+  std::string text;
   for (const NodeConfig& node : nodes) {
     text += fmt::format("\n[[nodes]]\nid = {}\npeer_address = \"{}\"\nhttp_address = \"{}\"\n{}\n",
                         node.id, format_network_address(node.peer_address),
@@ -39,8 +38,47 @@ std::string format_config(const std::vector<NodeConfig>& nodes) {
     if (!node.data_directory.empty()) {
       text += format_key_value("data_dir", node.data_directory) + "\n";
     }
+    if (node.change != NodeChange::kStays)
+      text += fmt::format("change = \"{}\"\n", get_change_name(node.change));
   }
   return text;
+}
+
+std::string format_config(const std::vector<NodeConfig>& nodes) {
+  return fmt::format(
+      "# Do not change the nonce. Only `neroli cluster resize` adds and removes nodes.\n"
+      "# Addresses and machines can be edited.\n"
+      "cluster_nonce = \"{}\"\n{}",
+      generate_cluster_nonce(nodes.size()), format_nodes(nodes));
+}
+
+toml::table parse_config_text(const std::string& config_text) {
+  try {
+    return toml::parse(config_text);
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("{}: {}", kClusterConfigFileName, error.description()));
+  }
+}
+
+std::vector<std::string> split_config_lines(const std::string& config_text) {
+  std::vector<std::string> lines;
+  std::istringstream stream(config_text);
+  for (std::string line; std::getline(stream, line);) lines.push_back(line);
+  return lines;
+}
+
+// Returns the HTTPS hosts of `nodes` that the certificate does not name. If this machine lacks the
+// certificate, each host has its own.
+std::set<std::string> list_uncertified_hosts(const ClusterConfig& config,
+                                             const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> hosts;
+  if (!exists(config.http_certificate_file) || !exists(config.http_key_file)) return hosts;
+  const std::string pem = read_certificate_files(config).certificate_pem;
+  for (const NodeConfig& node : nodes) {
+    if (uses_https(node) && !has_certificate_for_host(pem, node.http_address.host))
+      hosts.insert(node.http_address.host);
+  }
+  return hosts;
 }
 
 // Changes one element of `lines`, so that the line numbers of other tables stay valid.
@@ -90,9 +128,7 @@ std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>&
 
 std::string set_data_directories(const std::string& config_text,
                                  const std::map<NodeId, std::filesystem::path>& directories) {
-  std::vector<std::string> lines;
-  std::istringstream stream(config_text);
-  for (std::string line; std::getline(stream, line);) lines.push_back(line);
+  std::vector<std::string> lines = split_config_lines(config_text);
   std::string cause = "each node needs a [[nodes]] table with one key per line";
   try {
     toml::table root = toml::parse(config_text);
@@ -100,7 +136,7 @@ std::string set_data_directories(const std::string& config_text,
     if (nodes != nullptr && nodes->is_array_of_tables()) {
       for (toml::node& node : *nodes) {
         toml::table& table = *node.as_table();
-        const auto entry = directories.find(table["id"].value_or(NodeId{kMaxNodeCount}));
+        const auto entry = directories.find(table["id"].value_or(kMinWorkerId));
         if (entry == directories.end()) continue;
         set_data_directory_line(table, entry->second, lines);
         table.insert_or_assign("data_dir", entry->second.string());
@@ -112,6 +148,42 @@ std::string set_data_directories(const std::string& config_text,
     cause = error.description();
   }
   throw InputError(fmt::format("cannot set `data_dir` in {}: {}", kClusterConfigFileName, cause));
+}
+
+std::string set_bootstrap_permission(const std::string& config_text, bool may_bootstrap) {
+  std::vector<std::string> lines = split_config_lines(config_text);
+  const toml::table root = parse_config_text(config_text);
+  if (const toml::node* const value = root.get("may_bootstrap"))
+    lines.erase(lines.begin() + value->source().begin.line - 1);
+  if (!may_bootstrap) {
+    const auto is_table_header = [](const std::string& line) { return line.starts_with('['); };
+    auto position = std::ranges::find_if(lines, is_table_header);
+    while (position != lines.begin() &&
+           std::prev(position)->find_first_not_of("\r") == std::string::npos)
+      --position;
+    lines.insert(position,
+                 std::string(kNoBootstrapLine) + (lines.front().ends_with('\r') ? "\r" : ""));
+  }
+  std::string new_text = fmt::format("{}\n", fmt::join(lines, "\n"));
+  if (parse_config_text(new_text)["may_bootstrap"].value_or(true) != may_bootstrap)
+    throw InputError(fmt::format("cannot set `may_bootstrap` in {}", kClusterConfigFileName));
+  return new_text;
+}
+
+std::string replace_nodes(const std::string& config_text, const ClusterConfig& config) {
+  std::string text =
+      "# Only `neroli cluster resize` adds and removes nodes. Addresses and machines can be "
+      "edited.\n";
+  for (const auto& [key, value] : parse_config_text(config_text)) {
+    if (value.is_string() && key != "cluster_nonce")
+      text += format_key_value(key.str(), value.value_or("")) + "\n";
+  }
+  return text + fmt::format(
+                    "{}\n\n[resize]\ncluster_id = \"{}\"\nepoch = {}\nphase = \"{}\"\n"
+                    "next_node_id = {}\nchecksum = \"{}\"\n{}",
+                    kNoBootstrapLine, format_cluster_id(config.cluster_id), config.epoch,
+                    get_phase_name(config.phase), config.next_node_id,
+                    compute_resize_checksum(config), format_nodes(config.nodes));
 }
 
 std::string generate_credential() { return generate_random_hex(32); }
@@ -149,6 +221,28 @@ void write_new_certificate(const std::filesystem::path& directory,
   const CertificateFiles files = create_self_signed_certificate(https_hosts);
   write_file_durably(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
   write_file_durably(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+}
+
+void require_extensible_certificate(const ClusterConfig& config,
+                                    const std::vector<NodeConfig>& nodes) {
+  const std::set<std::string> hosts = list_uncertified_hosts(config, nodes);
+  if (hosts.empty() || (config.http_ca_file == config.http_certificate_file &&
+                        is_generated_key_pair(read_certificate_files(config)))) {
+    return;
+  }
+  throw InputError(fmt::format(
+      "the certificate {} does not name {}: replace it by one for the old and the new hosts, run "
+      "`cluster reload`, and repeat this command",
+      config.http_certificate_file.string(), fmt::join(hosts, ", ")));
+}
+
+void extend_certificate(const ClusterConfig& config, const std::vector<NodeConfig>& nodes) {
+  require_extensible_certificate(config, nodes);
+  const std::set<std::string> hosts = list_uncertified_hosts(config, nodes);
+  if (hosts.empty()) return;
+  write_file_durably(config.http_certificate_file,
+                     append_self_signed_certificate(read_certificate_files(config), hosts),
+                     kPublicMode);
 }
 
 ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,

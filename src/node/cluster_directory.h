@@ -27,6 +27,14 @@ std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>&
 std::string set_data_directories(const std::string& config_text,
                                  const std::map<NodeId, std::filesystem::path>& directories);
 
+// Returns `config_text` with the line `may_bootstrap = false`, or without that key. All other lines
+// stay. Throws InputError if the text does not parse.
+std::string set_bootstrap_permission(const std::string& config_text, bool may_bootstrap);
+
+// Returns a cluster.toml with the epoch and the nodes of `config`, and the paths of `config_text`.
+// It never permits a bootstrap. Throws InputError if the text does not parse.
+std::string replace_nodes(const std::string& config_text, const ClusterConfig& config);
+
 // Returns a random token or secret.
 std::string generate_credential();
 
@@ -42,6 +50,13 @@ void require_generated_certificate(const std::filesystem::path& directory,
 // are any. Throws StorageError.
 void write_new_certificate(const std::filesystem::path& directory,
                            const std::vector<NodeConfig>& nodes);
+
+// Throws InputError unless the certificate of `config` names the host of each of `nodes` that uses
+// HTTPS, or extend_certificate can add it.
+void require_extensible_certificate(const ClusterConfig& config,
+                                    const std::vector<NodeConfig>& nodes);
+// Appends a certificate for those hosts that it lacks. Throws like the above, and StorageError.
+void extend_certificate(const ClusterConfig& config, const std::vector<NodeConfig>& nodes);
 
 // Creates `directory` if it is absent and writes `cluster.toml`, `secret` and `token`, and also
 // `http.crt` and `http.key` if some node uses HTTPS. Secrets have mode 0600. Paths inside

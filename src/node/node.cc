@@ -77,6 +77,11 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   }
   environment_.boot_id = random_generator_() | 1U;
   environment_.configuration = create_configuration(options_.config);
+  environment_.may_bootstrap = options_.config.may_bootstrap;
+  environment_.on_removal = [this] {
+    is_removed_ = true;
+    io_context_.stop();
+  };
   environment_.memory_accountant = create_memory_accountant(
       options_.memory_limit_bytes, options_.thread_count, options_.config.nodes.size());
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
@@ -165,7 +170,7 @@ void Node::start_protocols() {
     worker_service_ = create_worker_service(
         environment_, [](auto&... arguments) { return create_member_service(arguments...); });
   } else {
-    const NodeConfig& config = options_.config.nodes[options_.node_id];
+    const NodeConfig& config = options_.config.get_node(options_.node_id);
     spdlog::info("node {} of {} starts: cluster={:016x} peer={} http={} threads={} memory={}MiB",
                  options_.node_id, environment_.get_node_count(), options_.config.cluster_id,
                  format_network_address(config.peer_address),

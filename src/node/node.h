@@ -35,6 +35,9 @@ class Node {
   // See MemberService::hand_over_searches.
   void hand_over_searches(std::function<void()> completion);
 
+  // True once the node has learned that a resize has removed it. That also stops the event loop.
+  [[nodiscard]] bool is_removed() const { return is_removed_; }
+
   // See TcpNetwork::set_secret.
   void set_secret(std::string_view secret) { network_->set_secret(secret); }
 
@@ -74,6 +77,7 @@ class Node {
   std::unique_ptr<JobService> job_service_;  // Null on a worker.
   std::unique_ptr<MemberService> worker_service_;
   std::unique_ptr<MemoryMonitor> memory_monitor_;
+  bool is_removed_ = false;
   std::unique_ptr<Timer> disk_timer_;
 };
 

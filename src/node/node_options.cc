@@ -15,7 +15,7 @@ namespace neroli {
 namespace {
 
 std::size_t count_colocated_nodes(const ClusterConfig& config, NodeId node_id) {
-  const std::string& own_host = config.nodes[node_id].peer_address.host;
+  const std::string& own_host = config.get_node(node_id).peer_address.host;
   const bool is_loopback = is_loopback_host(own_host);
   const std::size_t node_count = std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
     return node.peer_address.host == own_host ||
@@ -58,10 +58,6 @@ NodeOptions resolve_node_options(NodeOptions options) {
     std::random_device device;
     options.node_id = std::uniform_int_distribution<NodeId>(kMinWorkerId)(device);
     validate_worker_address(*options.worker_address, options.config);
-  } else if (options.node_id >= options.config.nodes.size()) {
-    throw InputError(
-        fmt::format("node ID {} is not in the configuration, which has the IDs 0 to {}",
-                    options.node_id, options.config.nodes.size() - 1));
   }
   if (options.data_directory.empty()) throw InputError("the data directory's path is empty");
 

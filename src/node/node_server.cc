@@ -25,13 +25,14 @@ constexpr std::size_t kApiThreadCount = 2;
 
 HttpServerOptions create_http_options(const NodeOptions& node_options,
                                       const MemoryAccountant& accountant) {
-  const NodeConfig& node = node_options.config.nodes[node_options.node_id];
+  const NodeConfig& node = node_options.config.get_node(node_options.node_id);
   HttpServerOptions options;
   options.address = node.http_address;
   options.listener_descriptor = node_options.http_listener_descriptor;
   if (uses_https(node)) {
     if (node_options.bind_address) options.address.host = node_options.bind_address->host;
     options.certificate_file = node_options.config.http_certificate_file;
+    options.certificate_host = node.http_address.host;
     options.private_key_file = node_options.config.http_key_file;
   }
   options.max_connection_count = compute_descriptor_budget(node_options).http_connection_count;
@@ -218,6 +219,12 @@ void NodeServer::run_in_foreground() {
                                   node.get_memory_accountant(), parts_->generation_route});
   parts_->http_server->start_serving(*parts_->router);
   parts_->io_context.run();
+  if (node.is_removed()) {
+    throw InputError(
+        fmt::format("node {} has been removed from the cluster by a resize; its data "
+                    "directory {} is no longer used",
+                    node.get_options().node_id, node.get_options().data_directory.string()));
+  }
   spdlog::info("node {} stops", parts_->node.get_options().node_id);
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_error.h"
+#include "api/configuration_json.h"
 #include "jobs/awaited_nodes.h"
 #include "net/frame.h"
 #include "node/process.h"
@@ -49,7 +50,8 @@ void write_cluster_metrics(const Node& node, MetricsWriter& writer) {
   writer.write_metric("neroli_coordinator", "1 if this node is the coordinator.",
                       status.coordinator_id == node.get_options().node_id);
   writer.write_metric("neroli_election_term", "The term of the coordinator.", status.term);
-  writer.write_metric("neroli_configured_nodes", "Nodes in cluster.toml.", status.nodes.size());
+  writer.write_metric("neroli_configured_nodes", "Nodes in the current configuration.",
+                      status.configuration->get_nodes().size());
   writer.write_metric("neroli_live_nodes", "Nodes that are believed to be up.",
                       std::ranges::count_if(status.nodes, &NodeStatus::is_live));
   writer.write_metric("neroli_workers", "Workers that are believed to be up.",
@@ -183,13 +185,16 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
   const NodeOptions& options = node.get_options();
   const ClusterStatus status = node.get_job_service().get_cluster_status();
   Json nodes = Json::array();
-  for (const NodeConfig& config : options.config.nodes) {
-    nodes.push_back({{"id", config.id},
-                     {"peer_address", format_network_address(config.peer_address)},
-                     {"http_address", format_network_address(config.http_address)},
-                     {"machine", config.machine},
-                     {"state", status.nodes.at(config.id).is_live ? "up" : "down"},
-                     {"is_ready", status.nodes.at(config.id).is_ready}});
+  for (ConfiguredNode member : status.configuration->get_nodes()) {
+    // The addresses of cluster.toml take precedence.
+    if (const NodeConfig* config = options.config.find_node(member.id)) {
+      const NodeChange change = member.change;
+      member = convert_node_config(*config);
+      member.change = change;
+    }
+    Json& entry = nodes.emplace_back(encode_node_json(member));
+    entry["state"] = status.nodes.at(member.id).is_live ? "up" : "down";
+    entry["is_ready"] = status.nodes.at(member.id).is_ready;
   }
   Json workers = Json::array();
   for (const Worker& worker : status.workers)
@@ -201,6 +206,8 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"version", NEROLI_VERSION},
             {"thread_count", options.thread_count},
             {"wire_protocol_version", kProtocolVersion},
+            {"epoch", status.configuration->get_epoch()},
+            {"phase", get_phase_name(status.configuration->get_phase())},
             {"nodes", std::move(nodes)},
             {"awaited_node_ids", status.awaited_ids},
             {"workers", std::move(workers)},

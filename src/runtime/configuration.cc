@@ -36,6 +36,10 @@ Configuration::Configuration(std::uint32_t epoch, ResizePhase phase,
   if (next_node_id > kMinWorkerId) {
     throw InputError(fmt::format("node IDs are never reused, and must be below {}", kMinWorkerId));
   }
+  if (nodes_.size() > kMaxNodeCount) {
+    throw InputError(fmt::format("the old and new nodes together are {}, but at most {} can be",
+                                 nodes_.size(), kMaxNodeCount));
+  }
   for (const ConfiguredNode& node : nodes_) {
     if (node.id >= next_node_id || (!node_ids_.empty() && node.id <= node_ids_.back())) {
       throw InputError(fmt::format("node ID {} is repeated, out of order, or not below {}", node.id,

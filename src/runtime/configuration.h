@@ -12,6 +12,7 @@
 
 namespace neroli {
 
+inline constexpr std::size_t kMaxNodeCount = 4096;  // During a resize, old and new ones together.
 // Every node ID is below this, and every worker of a real cluster has this ID or a higher one.
 inline constexpr NodeId kMinWorkerId = NodeId{1} << 16;
 

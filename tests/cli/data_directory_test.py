@@ -49,6 +49,12 @@ class DataDirectoryCase(ServiceCase):
         text = re.sub("data_dir = .*\n", "", (self.directory / CONFIG).read_text())
         self.write_file(CONFIG, f'{text}data_dir = "{path}"\n')
 
+    def permit_bootstrap(self):
+        """Lets a node of a cluster that has started run on an empty directory."""
+        text, count = re.subn("may_bootstrap = false.*\n", "", (self.directory / CONFIG).read_text())
+        self.assertEqual(count, 1)
+        self.write_file(CONFIG, text)
+
     def assert_up_serves_job(self, job_id):
         self.run_cluster("up")
         self.run_neroli("result", job_id, "--config", CONFIG)
@@ -74,6 +80,7 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.run_node("--data-dir", "main/node-0/")
         self.assert_up_serves_job(self.run_node())
         self.run_cluster("down")
+        self.permit_bootstrap()
         job_id = self.run_node("--data-dir", "data")
         self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
         (self.directory / "main/node-0.other").unlink()
@@ -93,6 +100,7 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.initialize_cluster()
         self.run_cluster("up")
         self.run_cluster("down")
+        self.permit_bootstrap()
         self.run_node("--data-dir", "data")
         (self.directory / "main").rename(self.directory / "moved")
         self.addCleanup((self.directory / "moved").rename, self.directory / "main")
@@ -116,6 +124,7 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.write_file(CONFIG, f"{header}nodes = [{{{', '.join(table.splitlines())}}}]\n")
         self.run_cluster("up")
         self.run_cluster("down")
+        self.permit_bootstrap()
         self.run_node("--data-dir", "data")
         self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
 
@@ -137,7 +146,8 @@ class ForegroundNodeTest(DataDirectoryCase):
         text = path.read_bytes().replace(b"\n", b" # A comment\r\n")
         path.write_bytes(text)
         self.run_cluster("up")
-        self.assertEqual(path.read_bytes(), text + b'data_dir = "node-0"\r\n')
+        new_text, count = re.subn(rb"may_bootstrap = false[^\r\n]*\r\n", b"", path.read_bytes())
+        self.assertEqual((new_text, count), (text + b'data_dir = "node-0"\r\n', 1))
 
     def test_node_refuses_another_directory_in_a_copy_of_the_config(self):
         self.initialize_cluster()

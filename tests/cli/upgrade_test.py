@@ -70,6 +70,12 @@ class UpgradeTest(CommandTest):
         self.run_neroli("cluster", "recover", "--dir", "new", "--without", 1)
         self.assert_all_jobs_present()
 
+    def test_resizes_the_upgraded_cluster(self):
+        self.start_upgraded_cluster(node_ids=[0, 1, 2])
+        self.run_neroli("cluster", "resize", "--dir", "new", "--local", 5)
+        self.run_neroli("cluster", "down", "--dir", "new", "--id", "0,1")
+        self.assert_all_jobs_present()
+
     def test_imports_the_backup(self):
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("new", 3))
         self.run_neroli("import", self.old_directory / "backup.json")

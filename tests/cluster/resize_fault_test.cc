@@ -94,16 +94,17 @@ class ResizeRun {
            2 * std::ranges::count_if(ids, is_intact) > std::ssize(ids);
   }
 
-  // Any set of voters counts, past or planned, so the removed nodes never look like a restore.
+  // Nodes restart with stale files, so an earlier set of voters counts too: if all of it ran on
+  // old disks, that would be a restore. The rule is strict for removed nodes and small sets.
   [[nodiscard]] bool may_lose_disk(NodeId id) const {
     const auto is_safe = [&](const auto& ids) { return has_intact_majority(ids, id); };
-    if (newest_->contains(id)) {
-      return std::ranges::all_of(newest_->get_voter_sets(), is_safe) &&
-             std::ranges::all_of(recent_targets_, is_safe);
-    }
-    return std::ranges::all_of(configurations_, [&](const auto& entry) {
-      return std::ranges::all_of(entry.second->get_voter_sets(), is_safe);
-    });
+    const auto is_safe_in_epoch = [&](const auto& entry) {
+      return std::ranges::all_of(entry.second->get_voter_sets(), [&](const auto& ids) {
+        return is_safe(ids) || (entry.second != newest_ && newest_->contains(id) && ids.size() > 2);
+      });
+    };
+    return std::ranges::all_of(configurations_, is_safe_in_epoch) &&
+           std::ranges::all_of(recent_targets_, is_safe);
   }
 
   void inject_fault() {
@@ -251,6 +252,7 @@ class ResizeRun {
     expect_true(simulator_.run_until(has_ended, 30s), "the resize does not finish");
     if (!resize.get_error().empty()) return finish_run();  // An earlier proposal was chosen.
     observe_configurations();
+    start_joining_nodes();
     const auto has_settled = [&] {
       release_recovered_nodes();
       const NodeId id = random_.draw_element(newest_->get_node_ids());

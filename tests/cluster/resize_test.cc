@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "cluster/resizing/resize_plan.h"
+#include "jobs/configuration_record.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/simulation/resize_operator.h"
 
@@ -62,9 +63,12 @@ class ResizeTest : public testing::Test {
   ConfigurationPointer configuration_;
 };
 
-TEST_F(ResizeTest, MoveToNewNodesKeepsJobsResultsAndRevocations) {
+TEST_F(ResizeTest, MoveToNewNodesKeepsResultsTombstonesAndRevocations) {
   start_cluster(3, 3);
   const Job solved = cluster_->solve_job(0, "puzzle");
+  const Job deleted = cluster_->solve_job(0, "deleted");
+  get_value(cluster_->call_service<Deletion>(0, &JobService::delete_jobs, std::vector{deleted.id},
+                                             SIZE_MAX));
   const Job running = cluster_->submit_job(1, "held");
   const std::string token_digest(64, 'a');
   get_value(cluster_->call_service<std::monostate>(0, &JobService::revoke_tokens,
@@ -77,11 +81,12 @@ TEST_F(ResizeTest, MoveToNewNodesKeepsJobsResultsAndRevocations) {
   EXPECT_EQ(get_value(cluster_->get_job(3, solved.id)).outcome.value().result,
             solved.outcome.value().result);
   EXPECT_TRUE(cluster_->get_service(4).is_token_revoked(token_digest));
-  cluster_->wait_for_search_count(3);
+  EXPECT_EQ(cluster_->get_stored_state(5, deleted.id), RecordState::kDeleted);
+  cluster_->wait_for_search_count(4);
   cluster_->get_search(cluster_->searches.back().node_id).complete_search(running.id);
   EXPECT_TRUE(get_value(cluster_->get_job(5, running.id, 5s)).outcome);
   EXPECT_TRUE(cluster_->solve_job(4, "puzzle").outcome);
-  EXPECT_EQ(cluster_->searches.size(), 3) << "the result is reused";
+  EXPECT_EQ(cluster_->searches.size(), 4) << "the result is reused";
 }
 
 TEST_F(ResizeTest, RecordOfTheLeavingNodesReachesAMajorityOfTheStayingOnes) {
@@ -93,6 +98,36 @@ TEST_F(ResizeTest, RecordOfTheLeavingNodesReachesAMajorityOfTheStayingOnes) {
   ASSERT_TRUE(resize_cluster({2, 3, 4}));
   crash_nodes({0, 1, 2});
   EXPECT_TRUE(get_value(cluster_->get_job(3, job.id)).outcome);
+}
+
+// Nodes 3 and 4 are a majority only of the new nodes, and lack the job when they first reply.
+TEST_F(ResizeTest, ReadDoesNotCountRepliesFromBeforeTheTransfer) {
+  start_cluster(5, 0);
+  simulation::Simulator& simulator = cluster_->simulator;
+  simulation::SimulatedNetwork& network = simulator.get_network();
+  ASSERT_TRUE(resize_cluster({2, 3, 4}, ResizePhase::kJoining));
+  network.partition_nodes({3, 4}, LinkState::kReset);
+  const Job job = cluster_->solve_job(0, "puzzle");
+  network.heal_links();
+  simulator.run_for(5ms);
+  ASSERT_EQ(cluster_->count_holders(job.id, RecordState::kSubmitted), 3);
+
+  // The requests of this read to the holders are lost.
+  bool drops_messages = true;
+  network.set_message_hook([&](const simulation::Message& message) {
+    const bool is_lost = drops_messages && message.sender >= 3 && message.receiver < 3;
+    return simulation::MessageAction{.copy_count = is_lost ? 0U : 1U};
+  });
+  std::optional<ServiceResult<Job>> result;
+  cluster_->get_service(4).get_job(job.id, {}, [&](ServiceResult<Job> value) { result = value; });
+  simulator.run_for(20ms);
+  drops_messages = false;
+  simulator.pause_node(4);
+  ASSERT_TRUE(resize_cluster({2, 3, 4}, ResizePhase::kLeaving));
+  crash_nodes({0, 1, 2});
+  simulator.resume_node(4);
+  ASSERT_TRUE(cluster_->wait_until([&] { return result.has_value(); }, 10s));
+  EXPECT_NE(get_error(*result), ServiceErrorCode::kNotFound);
 }
 
 TEST_F(ResizeTest, JointConfigurationNeedsBothMajorities) {
@@ -130,7 +165,7 @@ TEST_F(ResizeTest, ChangeContinuesAfterARebootOfAllNodesInAnyPhase) {
 TEST_F(ResizeTest, AbsentNewNodesDoNotVoteAndCanBeDropped) {
   start_cluster(3, 4);
   ASSERT_TRUE(resize_cluster(list_id_range(0, 7), ResizePhase::kJoining));
-  crash_nodes({3, 4, 5, 6});
+  cluster_->simulator.get_network().partition_nodes({3, 4, 5, 6}, LinkState::kReset);
   EXPECT_FALSE(resize_cluster(list_id_range(0, 7), ResizePhase::kJoint, 5s));
   EXPECT_TRUE(cluster_->solve_job(0, "puzzle").outcome);
   ASSERT_TRUE(resize_cluster({0, 1, 2}));
@@ -166,6 +201,8 @@ TEST_F(ResizeTest, NodeThatMissesItsRemovalAcceptsNothingAndEnds) {
   start_cluster(5, 0);
   cluster_->simulator.get_network().partition_nodes({4});
   ASSERT_TRUE(resize_cluster({0, 1, 2}));
+  EXPECT_EQ(get_error(cluster_->submit_jobs(4, {{"", "puzzle", "", {}}})),
+            ServiceErrorCode::kUnavailable);
   expect_no_service({4});
   cluster_->simulator.get_network().heal_links();
   EXPECT_TRUE(cluster_->wait_until([&] { return !cluster_->simulator.is_running(4); }, 5s));
@@ -188,10 +225,17 @@ TEST_F(ResizeTest, NoRequestWaitsLongDuringAChangeAcrossTheMeshLimit) {
       EXPECT_LT(simulator.get_time() - start_time, 1s);
     }
     configuration_ = resize.get_configuration();
-    simulator.run_for(2s);
+    ASSERT_TRUE(
+        cluster_->wait_until([&] { return cluster_->list_running_nodes() == target_ids; }, 10s));
     cluster_->wait_until_healthy();
-    EXPECT_EQ(cluster_->list_running_nodes(), target_ids);
   }
+}
+
+TEST(ResizePlanTest, NoImportedJobCanReplaceTheConfigurationRecord) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(kConfigurationRecordId));
+  EXPECT_THROW(decode_record(encode_record(fields, RecordState::kSubmitted)->bytes),
+               CorruptDataError);
 }
 
 TEST(ResizePlanTest, RejectsReusedIdsAndAddresses) {

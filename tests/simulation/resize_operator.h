@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -72,7 +73,7 @@ class ResizeOperator {
     const ConfigurationPointer previous =
         std::exchange(configuration_, std::get<ResizeStatus>(result).configuration);
     for (const ConfiguredNode& node : configuration_->get_nodes()) {
-      if (node.change == NodeChange::kJoins && !previous->contains(node.id)) {
+      if (node.change == NodeChange::kJoins && started_ids_.insert(node.id).second) {
         simulator_.set_configuration_file(node.id, configuration_);
         simulator_.start_node(node.id);
       }
@@ -89,6 +90,7 @@ class ResizeOperator {
   std::vector<NodeId> target_ids_;
   std::function<bool(const Configuration&)> step_hook_;
   std::shared_ptr<bool> request_token_;
+  std::set<NodeId> started_ids_;
   bool is_finished_ = false;
   std::string error_;
 };

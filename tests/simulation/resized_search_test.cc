@@ -51,7 +51,9 @@ TEST(ResizedSearchTest, MoveToNewNodesRepeatsNoWork) {
 }
 
 TEST(ResizedSearchTest, SearchOfASingleNodeSpreadsToNewNodesAndReturnsToOne) {
-  RunningJob job(create_resize_scenario(1, 4), /*depth=*/10);
+  Scenario scenario = create_resize_scenario(1, 4);
+  scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
+  RunningJob job(scenario, /*depth=*/10);
   resize_to_range(job, 0, 0, 5);
   wait_for_member_count(job, 0, 5);
   resize_to_range(job, 0, 4, 5);
@@ -72,6 +74,23 @@ TEST(ResizedSearchTest, WorkersFollowAMove) {
   wait_for_member_count(job, 3, 5);
   expect_single_expansion(job, 3);
   EXPECT_EQ(job.cluster.get_service(3).get_cluster_status().workers.size(), 2);
+}
+
+TEST(ResizedSearchTest, QueuedJobsOfADrainedNodeEndAlthoughTheResizeIsInterrupted) {
+  RunningJob job(create_resize_scenario(3, 0));
+  std::vector<std::string> job_ids;
+  for (int count = 0; count < 12; ++count) job_ids.push_back(job.submit_job(0, {.force = true}));
+  ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration, {1, 2});
+  int leaving_count = 0;  // The second such reply follows the first request to drain.
+  resize.set_step_hook([&](const Configuration& configuration) {
+    return configuration.get_phase() != ResizePhase::kLeaving || ++leaving_count < 2;
+  });
+  for (const std::string& job_id : job_ids) {
+    job.select_job(job_id);
+    job.verify_result(1);
+  }
+  EXPECT_EQ(job.simulator.get_environment(1).configuration->get_phase(), ResizePhase::kLeaving);
+  EXPECT_FALSE(job.cluster.get_service(1).get_cluster_status().nodes.at(0).is_ready);
 }
 
 TEST(ResizedSearchTest, SearchSurvivesTheLossOfItsDriverInAnyPhase) {

@@ -29,20 +29,33 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kReconnectTimeout{15};
 
-// Returns how many nodes outside `excluded_ids` are in `state` or a better one.
-std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeId> excluded_ids,
-                              NodeState state) {
-  std::vector<NodeId> node_ids = select_nodes(config, {});
+std::vector<NodeStatus> probe_other_nodes(const ClusterConfig& config,
+                                          std::span<const NodeId> excluded_ids) {
+  std::vector<NodeId> node_ids = config.list_ids();
   std::erase_if(node_ids, [&](NodeId id) { return std::ranges::count(excluded_ids, id) > 0; });
-  return std::ranges::count_if(probe_nodes(config, node_ids),
-                               [&](const NodeStatus& status) { return status.state >= state; });
+  return probe_nodes(config, node_ids);
+}
+
+// Returns `node_ids`, and the other nodes that run.
+std::vector<NodeId> add_running_nodes(const ClusterConfig& config, std::vector<NodeId> node_ids) {
+  for (const NodeStatus& status : probe_other_nodes(config, node_ids)) {
+    if (status.state != NodeState::kUnreachable) node_ids.push_back(status.id);
+  }
+  return node_ids;
+}
+
+// Call it once a node has been healthy.
+void forbid_bootstrap(const ManagedCluster& cluster) {
+  if (!load_cluster_config(cluster.directory / kClusterConfigFileName).may_bootstrap) return;
+  const UniqueDescriptor lock = lock_cluster_directory(cluster.directory);
+  write_bootstrap_permission(cluster, /*may_bootstrap=*/false);
 }
 
 // Returns whether the healthy nodes outside `excluded_ids` are a majority. Running nodes get
 // kReconnectTimeout, because a new secret or another node's restart makes them briefly unhealthy.
 bool wait_for_other_majority(const ClusterConfig& config, std::span<const NodeId> excluded_ids) {
   const auto has_majority = [&](NodeState state) {
-    return 2 * count_other_nodes(config, excluded_ids, state) > config.nodes.size();
+    return has_quorum(config, probe_other_nodes(config, excluded_ids), state);
   };
   const Clock::time_point deadline = Clock::now() + kReconnectTimeout;
   while (!has_majority(NodeState::kHealthy)) {
@@ -94,6 +107,7 @@ ExitStatus restart_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
   if (!start_nodes(cluster, launcher, options, node_ids)) return ExitStatus::kUnavailable;
   if (stop_status != ExitStatus::kSuccess) return stop_status;
   wait_until_healthy(cluster.config, {node_ids.begin(), node_ids.end()});
+  forbid_bootstrap(cluster);
   fmt::print("Restarted node {}.\n", fmt::join(node_ids, ", "));
   std::fflush(stdout);
   return ExitStatus::kSuccess;
@@ -152,11 +166,8 @@ ExitStatus run_node(const Options& options) {
   if (options.worker_address) {
     run_worker_in_foreground(std::move(node_options));
   } else {
-    // resolve_node_options rejects any other ID.
-    if (options.node_id < node_options.config.nodes.size()) {
-      node_options.data_directory = select_data_directory(
-          options.config_file, node_options.config.nodes[options.node_id], options.data_directory);
-    }
+    node_options.data_directory = select_data_directory(
+        options.config_file, node_options.config.get_node(options.node_id), options.data_directory);
     const auto run_server = [&] {
       NodeServer server(node_options);
       if (!is_launched_node()) record_foreground_node(node_options);
@@ -197,15 +208,15 @@ ExitStatus run_cluster_up(const Options& options) {
   }
   if (options.cluster.is_this_host) return ExitStatus::kSuccess;
 
-  const std::size_t running_count =
-      node_ids.size() + count_other_nodes(config, node_ids, NodeState::kUnhealthy);
-  if (2 * running_count > config.nodes.size()) {
+  const std::vector<NodeId> running_ids = add_running_nodes(config, node_ids);
+  if (create_configuration(config)->is_quorum(running_ids)) {
     wait_until_healthy(config, node_ids);
+    forbid_bootstrap(cluster);
   } else {
     print_warning("the running nodes are not a majority, so the cluster accepts no job yet");
   }
-  const NodeConfig& first_node = config.nodes[node_ids.front()];
-  fmt::print("{} of {} nodes are running.\n", running_count, config.nodes.size());
+  const NodeConfig& first_node = config.get_node(node_ids.front());
+  fmt::print("{} of {} nodes are running.\n", running_ids.size(), config.nodes.size());
   fmt::print("Clients: --config {}\n", format_config_path(options));
   fmt::print("Page:    {}://{}/ (token in {})\n", uses_https(first_node) ? "https" : "http",
              format_network_address(first_node.http_address),
@@ -243,9 +254,8 @@ ExitStatus run_cluster_restart(const Options& options) {
       print_warning(failure);
     }
     // A node shows its version only once it has the directory's token and certificate.
-    is_incompatible =
-        has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial) ||
-        (has_old_release && count_other_nodes(cluster.config, {}, NodeState::kUnhealthy) == 0);
+    is_incompatible = has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial) ||
+                      (has_old_release && add_running_nodes(cluster.config, {}).empty());
   }
   if (is_incompatible) {
     if (is_partial) throw InputError(kIncompatibleNodesMessage);
@@ -288,8 +298,8 @@ ExitStatus run_cluster_status(const Options& options) {
                   {"nodes", Json::array()},
                   {"workers", Json::array()}};
   std::size_t healthy_count = 0;
-  for (const NodeConfig& node : config.nodes) {
-    const NodeStatus& status = statuses[node.id];
+  for (const NodeStatus& status : statuses) {
+    const NodeConfig& node = config.get_node(status.id);
     cluster["nodes"].push_back(describe_node(node, status));
     if (status.state != NodeState::kHealthy) continue;
     cluster["healthy_count"] = ++healthy_count;
@@ -306,10 +316,10 @@ ExitStatus run_cluster_status(const Options& options) {
   } else {
     print_cluster_status(cluster);
   }
+  warn_of_other_configuration(config, statuses);
   // A node reports itself healthy until its failure detector notices a lost majority.
-  const std::size_t unreachable_count =
-      std::ranges::count(statuses, NodeState::kUnreachable, &NodeStatus::state);
-  const bool is_available = healthy_count > 0 && 2 * unreachable_count < statuses.size();
+  const bool is_available =
+      healthy_count > 0 && has_quorum(config, statuses, NodeState::kUnhealthy);
   return is_available ? ExitStatus::kSuccess : ExitStatus::kUnavailable;
 }
 

@@ -480,7 +480,7 @@ class CommandLineParser {
 
   void add_node_commands() {
     CLI::App& node = add_command(app_, "node", run_node, "Run one node in the foreground");
-    add_count_option(node, "--id", options_.node_id, 0, kMaxNodeCount - 1, "The node's ID")
+    add_count_option(node, "--id", options_.node_id, 0, kMinWorkerId - 1, "The node's ID")
         ->required();
     node.add_option("--data-dir", options_.data_directory,
                     "The data directory (default: the node's data_dir in cluster.toml)")
@@ -545,13 +545,17 @@ class CommandLineParser {
     add_command(parent, "recover", run_cluster_recover, "End the wait for nodes that are lost")
         .add_option("--without", cluster.node_ids, "The absent nodes, whose disks will not return")
         ->delimiter(',')
-        ->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1))
+        ->check(CLI::Range(NodeId{0}, kMinWorkerId - 1))
         ->required();
+    CLI::App& resize =
+        add_command(parent, "resize", run_cluster_resize, "Add and remove nodes while jobs run");
+    resize.add_flag("--no-launch", cluster.skips_launch,
+                    "Use no ssh: you start the new nodes, and then repeat the command");
     add_credential_commands(parent);
     for (CLI::App* app : parent.get_subcommands(/*filter=*/nullptr)) {
       app->add_option("--dir", cluster.directory, "The cluster directory")->required();
     }
-    for (CLI::App* app : {&init, &up}) {
+    for (CLI::App* app : {&init, &up, &resize}) {
       CLI::Option* local_option = add_count_option(*app, "--local", cluster.local_node_count, 1,
                                                    kMaxNodeCount, "Run N nodes on loopback");
       app->add_option("--hosts", cluster.hosts_file, "A file with one [USER@]HOST per node")
@@ -568,10 +572,10 @@ class CommandLineParser {
                           cluster.data_parent_directory = text;
                         });
     }
-    for (CLI::App* app : {&init, &up, &restart}) add_resource_options(*app);
+    for (CLI::App* app : {&init, &up, &restart, &resize}) add_resource_options(*app);
     for (CLI::App* app : {&up, &down, &restart, &reload}) {
       CLI::Option* id_option = app->add_option("--id", cluster.node_ids, "Only these nodes");
-      id_option->delimiter(',')->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1));
+      id_option->delimiter(',')->check(CLI::Range(NodeId{0}, kMinWorkerId - 1));
       app->add_flag("--this-host", cluster.is_this_host, "The nodes of --id run here: use no ssh")
           ->needs(id_option);
     }

@@ -51,6 +51,9 @@ ExitStatus run_cluster_status(const Options& options);
 // recover_command.cc
 ExitStatus run_cluster_recover(const Options& options);
 
+// resize_command.cc
+ExitStatus run_cluster_resize(const Options& options);
+
 // credential_commands.cc
 ExitStatus run_cluster_reload(const Options& options);
 ExitStatus run_cluster_rotate(const Options& options);

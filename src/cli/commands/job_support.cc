@@ -105,8 +105,18 @@ void require_config_file(const Options& options) {
 
 client::JobClient connect_to_cluster(const Options& options) {
   require_config_file(options);
-  client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
+  const ClusterConfig config = load_cluster_config(options.config_file);
+  client::ClusterAccess access = create_cluster_access(config);
   access.retry_timeout = get_retry_timeout(options);
+  access.read_endpoints = [config, config_file = options.config_file] {
+    try {
+      const ClusterConfig new_config = load_cluster_config(config_file);
+      return create_cluster_access(new_config.cluster_id == config.cluster_id ? new_config : config)
+          .endpoints;
+    } catch (const InputError&) {
+      return create_cluster_access(config).endpoints;
+    }
+  };
   return client::JobClient(std::move(access));
 }
 

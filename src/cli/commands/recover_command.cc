@@ -14,30 +14,26 @@ namespace neroli::cli {
 namespace {
 
 // Returns the nodes outside `absent_ids`. Throws unless exactly those run, and are a majority.
-std::vector<NodeId> list_remaining_nodes(const std::vector<NodeStatus>& statuses,
+std::vector<NodeId> list_remaining_nodes(const ClusterConfig& config,
+                                         const std::vector<NodeStatus>& statuses,
                                          const std::set<NodeId>& absent_ids) {
-  if (*absent_ids.rbegin() >= statuses.size()) {
-    throw InputError(fmt::format("--without {}: the node IDs are 0 to {}", *absent_ids.rbegin(),
-                                 statuses.size() - 1));
-  }
-  if (2 * absent_ids.size() >= statuses.size()) {
+  for (const NodeId id : absent_ids) std::ignore = config.get_node(id);
+  std::vector<NodeId> remaining_ids = config.list_ids();
+  std::erase_if(remaining_ids, [&](NodeId id) { return absent_ids.contains(id); });
+  if (!create_configuration(config)->is_quorum(remaining_ids)) {
     throw InputError(fmt::format(
         "--without names {} of {} nodes, but a majority must remain: start the others of them "
         "with empty data directories first",
         absent_ids.size(), statuses.size()));
   }
-  for (const NodeId id : absent_ids) {
-    if (statuses[id].state != NodeState::kUnreachable)
-      throw InputError(fmt::format("--without {0}: node {0} is running, not absent", id));
+  for (const NodeStatus& status : statuses) {
+    if (absent_ids.contains(status.id) && status.state != NodeState::kUnreachable)
+      throw InputError(fmt::format("--without {0}: node {0} is running, not absent", status.id));
   }
-  std::vector<NodeId> remaining_ids;
-  for (NodeId id = 0; id < statuses.size(); ++id) {
-    if (absent_ids.contains(id)) continue;
-    if (statuses[id].state == NodeState::kUnreachable) {
-      throw client::UnavailableError(fmt::format(
-          "node {} is absent too ({}): start it, or add it to --without", id, statuses[id].detail));
-    }
-    remaining_ids.push_back(id);
+  for (const NodeStatus& status : statuses) {
+    if (absent_ids.contains(status.id) || status.state != NodeState::kUnreachable) continue;
+    throw client::UnavailableError(fmt::format(
+        "node {} is absent too ({}): start it, or add it to --without", status.id, status.detail));
   }
   return remaining_ids;
 }
@@ -50,9 +46,9 @@ ExitStatus run_cluster_recover(const Options& options) {
   const std::set<NodeId> absent_ids(options.cluster.node_ids.begin(),
                                     options.cluster.node_ids.end());
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
-  const std::vector<NodeId> node_ids = list_remaining_nodes(statuses, absent_ids);
-  if (std::ranges::all_of(node_ids,
-                          [&](NodeId id) { return statuses[id].state == NodeState::kHealthy; })) {
+  const std::vector<NodeId> node_ids = list_remaining_nodes(config, statuses, absent_ids);
+  if (std::ranges::count(statuses, NodeState::kHealthy, &NodeStatus::state) ==
+      std::ssize(node_ids)) {
     fmt::print("No node waits for an absent one, so nothing has changed.\n");
     return ExitStatus::kSuccess;
   }
@@ -65,7 +61,7 @@ ExitStatus run_cluster_recover(const Options& options) {
   const client::Request request{client::Method::kPost, "/v1/cluster/recover",
                                 client::Json{{"without", absent_ids}}.dump()};
   run_indexed_tasks(node_ids.size(), [&](std::size_t index) {
-    client::FailoverClient({{access.endpoints[node_ids[index]]}, access.read_token})
+    client::FailoverClient({{create_endpoint(config, node_ids[index])}, access.read_token})
         .send_request(request, [](const client::Json& body) { return body.contains("without"); });
   });
   wait_until_healthy(config, node_ids);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -17,30 +19,6 @@
 
 namespace neroli::cli {
 namespace {
-
-// Reads lines of the form [USER@]HOST, and adds the users to `settings`.
-std::vector<std::string> read_hosts_file(const std::string& path, LaunchSettings& settings) {
-  const std::string text = read_file(path);
-  std::vector<std::string> hosts;
-  for (const TextLine& line : split_lines(remove_byte_order_mark(text))) {
-    const std::string entry(trim_whitespace(line.text.substr(0, line.text.find('#'))));
-    if (entry.empty()) continue;
-    const std::size_t separator_index = entry.rfind('@');
-    const std::string host = entry.substr(separator_index + 1);
-    const std::string user = entry.substr(0, entry.size() - host.size());
-    constexpr std::string_view kUserCharacters =
-        "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-@";
-    if (!is_valid_host(host) || user == "@" || user.starts_with('-') ||
-        user.find_first_not_of(kUserCharacters) != std::string::npos) {
-      throw InputError(
-          fmt::format("{}:{}: {} is not [USER@]HOST", path, line.number, quote_text(entry)));
-    }
-    if (!user.empty()) settings.ssh_users[host] = user.substr(0, separator_index);
-    hosts.push_back(host);
-  }
-  if (hosts.empty()) throw InputError(fmt::format("{} names no host", path));
-  return hosts;
-}
 
 // Returns true if an option was given.
 bool apply_launch_options(const Options& options, LaunchSettings& settings) {
@@ -87,7 +65,7 @@ void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) 
   if (!is_equal) {
     throw InputError(fmt::format(
         "{} has a cluster of {} nodes that differs from the given --local, --hosts, --base-port "
-        "or --data-dir: omit those options, or use a new --dir",
+        "or --data-dir: omit those options, run `cluster resize`, or use a new --dir",
         options.directory, nodes.size()));
   }
 }
@@ -139,6 +117,38 @@ ManagedCluster open_cluster_without_settings(const Options& options) {
 }
 
 }  // namespace
+
+std::vector<std::string> read_hosts_file(const std::string& path, LaunchSettings& settings) {
+  const std::string text = read_file(path);
+  std::vector<std::string> hosts;
+  for (const TextLine& line : split_lines(remove_byte_order_mark(text))) {
+    const std::string entry(trim_whitespace(line.text.substr(0, line.text.find('#'))));
+    if (entry.empty()) continue;
+    const std::size_t separator_index = entry.rfind('@');
+    const std::string host = entry.substr(separator_index + 1);
+    const std::string user = entry.substr(0, entry.size() - host.size());
+    constexpr std::string_view kUserCharacters =
+        "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-@";
+    if (!is_valid_host(host) || user == "@" || user.starts_with('-') ||
+        user.find_first_not_of(kUserCharacters) != std::string::npos) {
+      throw InputError(
+          fmt::format("{}:{}: {} is not [USER@]HOST", path, line.number, quote_text(entry)));
+    }
+    if (!user.empty()) settings.ssh_users[host] = user.substr(0, separator_index);
+    hosts.push_back(host);
+  }
+  if (hosts.empty()) throw InputError(fmt::format("{} names no host", path));
+  return hosts;
+}
+
+void replace_config_file(const std::filesystem::path& config_file, std::string_view text) {
+  struct stat status{};
+  check_system_call(stat(config_file.c_str(), &status), config_file.native());
+  replace_file(config_file, text);
+  // Services and clients must still be able to read it, whatever this user and its umask are.
+  std::ignore = chown(config_file.c_str(), status.st_uid, status.st_gid);
+  std::ignore = chmod(config_file.c_str(), status.st_mode & ALLPERMS);
+}
 
 ManagedCluster create_managed_cluster(const Options& options) {
   ManagedCluster cluster;
@@ -215,10 +225,7 @@ std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptio
   if (node_ids.empty()) {
     for (const NodeConfig& node : config.nodes) node_ids.insert(node.id);
   }
-  if (*node_ids.rbegin() >= config.nodes.size()) {
-    throw InputError(fmt::format("--id {} is out of range: the IDs are 0 to {}", *node_ids.rbegin(),
-                                 config.nodes.size() - 1));
-  }
+  for (const NodeId id : node_ids) std::ignore = config.get_node(id);
   return {node_ids.begin(), node_ids.end()};
 }
 

@@ -25,6 +25,12 @@ ManagedCluster open_running_cluster(const Options& options);
 UniqueDescriptor lock_cluster_directory(const std::filesystem::path& directory,
                                         bool reports_wait = true);
 
+// Reads lines of the form [USER@]HOST, and adds the users to `settings`. Throws InputError.
+std::vector<std::string> read_hosts_file(const std::string& path, LaunchSettings& settings);
+
+// Replaces a cluster.toml atomically, and keeps its owner and mode. Throws InputError.
+void replace_config_file(const std::filesystem::path& config_file, std::string_view text);
+
 // Returns the distinct nodes of --id, or all nodes.
 std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptions& options);
 

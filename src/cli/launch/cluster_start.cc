@@ -6,8 +6,10 @@
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
+#include "cli/files.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/data_directories.h"
+#include "node/cluster_directory.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli::cli {
@@ -82,6 +84,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
       require_one_data_directory(cluster,
                                  launcher.inspect_stores(select_nodes(cluster.config, {})));
     }
+    if (cluster.settings.has_started == false && !cluster.settings.is_host_copy)
+      write_bootstrap_permission(cluster, /*may_bootstrap=*/true);
     start_nodes(inventory.empty_ids);
     // A new local cluster has no job to serve, and may need another directory for other ports.
     if (!failures.empty() && !cluster.settings.uses_ssh) launcher.stop_nodes(inventory.empty_ids);
@@ -108,6 +112,17 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
       "or data directories. If systemd or `neroli node` ran the nodes, start them that way. If "
       "nodes were added or removed, {}. If no node has data, {}",
       fmt::join(inventory.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
+}
+
+void write_bootstrap_permission(const ManagedCluster& cluster, bool may_bootstrap) {
+  const std::filesystem::path config_file = cluster.directory / kClusterConfigFileName;
+  try {
+    if (load_cluster_config(config_file).may_bootstrap == may_bootstrap) return;
+    replace_config_file(config_file,
+                        set_bootstrap_permission(read_file(config_file), may_bootstrap));
+  } catch (const InputError& error) {
+    print_warning(error.what());
+  }
 }
 
 void record_running_nodes(const ManagedCluster& cluster) {

@@ -25,4 +25,9 @@ void record_running_nodes(const ManagedCluster& cluster);
 void check_remote_directory_change(const ManagedCluster& cluster,
                                    const std::string& previous_directory);
 
+// Writes `may_bootstrap` to the directory's cluster.toml, so that neither it nor a later copy lets
+// nodes without data start a second cluster. It only warns of a failure.
+// Precondition: the caller holds the directory's lock.
+void write_bootstrap_permission(const ManagedCluster& cluster, bool may_bootstrap);
+
 }  // namespace neroli::cli

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,12 +51,7 @@ bool is_config_copy(const std::filesystem::path& config_file, const NodeConfig& 
 
 void write_data_directories(const std::filesystem::path& config_file,
                             const std::map<NodeId, std::filesystem::path>& directories) {
-  struct stat status{};
-  check_system_call(stat(config_file.c_str(), &status), config_file.native());
-  replace_file(config_file, set_data_directories(read_file(config_file), directories));
-  // Services and clients must still be able to read it, whatever this user and its umask are.
-  std::ignore = chown(config_file.c_str(), status.st_uid, status.st_gid);
-  std::ignore = chmod(config_file.c_str(), status.st_mode & ALLPERMS);
+  replace_config_file(config_file, set_data_directories(read_file(config_file), directories));
 }
 
 // This symbolic link leads to a directory that the node has used, and that `data_dir` does not
@@ -104,7 +98,7 @@ void replace_data_directory(const std::filesystem::path& config_file, const Node
 void require_no_linked_store(const ManagedCluster& cluster, NodeId node_id) {
   const std::filesystem::path link = get_other_store_link(cluster.directory, node_id);
   const std::filesystem::path data_directory =
-      cluster.directory / get_data_directory(cluster.config.nodes[node_id]);
+      cluster.directory / get_data_directory(cluster.config.get_node(node_id));
   if (!has_other_store(link, data_directory)) return;
   throw InputError(fmt::format(
       "node {} has the data directory {}, but also a job store in {}. To use that store, set "
@@ -133,7 +127,7 @@ std::filesystem::path select_data_directory(const std::filesystem::path& config_
 }
 
 void record_foreground_node(const NodeOptions& options) {
-  const NodeConfig& node = options.config.nodes[options.node_id];
+  const NodeConfig& node = options.config.get_node(options.node_id);
   const std::filesystem::path& data_directory = options.data_directory;
   if (is_same_directory(data_directory, fmt::format("{}/{}", kServiceStateDirectory, node.id))) {
     const std::filesystem::path label =
@@ -154,7 +148,7 @@ void record_foreground_node(const NodeOptions& options) {
     const ClusterConfig config = load_cluster_config(config_file);
     if (config.cluster_id != options.config.cluster_id) return;
     record_cluster_start(directory);
-    replace_data_directory(config_file, config.nodes.at(node.id), data_directory);
+    replace_data_directory(config_file, config.get_node(node.id), data_directory);
   } catch (const InputError& error) {
     spdlog::warn("cannot record `data_dir`, so `cluster up` will refuse the node: {}",
                  error.what());
@@ -170,7 +164,7 @@ void record_default_data_directories(const ManagedCluster& cluster,
   const ClusterConfig config = load_cluster_config(config_file);
   std::map<NodeId, std::filesystem::path> directories;
   for (const NodeId node_id : node_ids) {
-    const NodeConfig& node = config.nodes.at(node_id);
+    const NodeConfig& node = config.get_node(node_id);
     if (node.data_directory.empty()) directories[node_id] = get_data_directory(node);
   }
   if (directories.empty()) return;
@@ -198,7 +192,7 @@ void require_one_data_directory(const ManagedCluster& cluster, const StoreInvent
   for (const auto& [node_id, other_store] : inventory.other_stores) {
     if (other_store == OtherStore::kProven) proven_ids.push_back(node_id);
     if (other_store == OtherStore::kPossible && cluster.settings.has_started != false &&
-        cluster.config.nodes[node_id].data_directory.empty()) {
+        cluster.config.get_node(node_id).data_directory.empty()) {
       possible_ids.push_back(node_id);
     }
   }

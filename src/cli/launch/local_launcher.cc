@@ -152,7 +152,7 @@ class LocalLauncher final : public NodeLauncher {
 
  private:
   [[nodiscard]] std::filesystem::path get_data_path(NodeId node_id) const {
-    return cluster_.directory / get_data_directory(cluster_.config.nodes[node_id]);
+    return cluster_.directory / get_data_directory(cluster_.config.get_node(node_id));
   }
 
   [[nodiscard]] OtherStore find_other_store(NodeId node_id) const {

@@ -50,7 +50,7 @@ bool is_node_process(const ManagedCluster& cluster, const NodeProcess& process) 
 // The port distinguishes clusters without a cluster_nonce, which can have equal IDs.
 std::string format_node_environment_entry(const ClusterConfig& config, NodeId node_id) {
   return fmt::format("{}={}/{}/{}", kLaunchedNodeVariable, format_cluster_id(config.cluster_id),
-                     node_id, config.nodes[node_id].peer_address.port);
+                     node_id, config.get_node(node_id).peer_address.port);
 }
 
 bool is_launched_node() { return secure_getenv(kLaunchedNodeVariable) != nullptr; }

@@ -33,7 +33,7 @@ std::string format_store_listing(const std::string& host_directory, const Cluste
       quote_for_shell(host_directory), kServiceStateDirectory, kStorePrefix, kOtherFilesPrefix,
       kLegacyJobMarkerSuffix);
   for (const NodeId node_id : node_ids) {
-    const std::filesystem::path directory = get_data_directory(config.nodes[node_id]);
+    const std::filesystem::path directory = get_data_directory(config.get_node(node_id));
     script +=
         fmt::format("list_stores {} {}{}; ", node_id, directory.is_relative() ? R"("$host"/)" : "",
                     quote_for_shell(directory.string()));

@@ -62,7 +62,7 @@ class SshLauncher final : public NodeLauncher {
       has_other_cluster |= nodes.remote_nodes.has_other_cluster();
       nodes.remote_nodes.require_own_directory();
       for (const NodeId node_id : nodes.node_ids) {
-        nodes.remote_nodes.add_to_inventory(cluster_.config.nodes[node_id], inventory);
+        nodes.remote_nodes.add_to_inventory(cluster_.config.get_node(node_id), inventory);
       }
     });
     // Beside the stores of this cluster, such a host is only a faulty one.
@@ -261,7 +261,7 @@ class SshLauncher final : public NodeLauncher {
                                          const std::function<void(const HostNodes&)>& visit) {
     std::map<std::string, std::vector<NodeId>> ids_by_host;
     for (const NodeId node_id : node_ids) {
-      ids_by_host[cluster_.config.nodes[node_id].peer_address.host].push_back(node_id);
+      ids_by_host[cluster_.config.get_node(node_id).peer_address.host].push_back(node_id);
     }
     archive_.reset();  // The credentials may have changed.
     std::vector<LaunchFailure> failures(ids_by_host.size());

@@ -16,9 +16,6 @@ namespace neroli {
 
 // Helpers that the protocols of this directory share.
 
-// The ID of the record whose generation is the newest epoch, and which holds that configuration.
-inline constexpr JobId kConfigurationRecordId{1};
-
 inline bool is_full_mesh(const Environment& environment) {
   return get_grid_column_count(environment.get_node_count()) == environment.get_node_count();
 }

@@ -180,6 +180,13 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_o
         .has_corrupt_store = replica.has_corrupt_store(),
         .may_bootstrap = context_.environment.may_bootstrap &&
                          attempt_->configuration->get_phase() == ResizePhase::kStable};
+    if (evidence.is_empty && !context_.environment.may_bootstrap && has_waited_for_absent_nodes() &&
+        !std::exchange(has_logged_empty_start_, true)) {
+      spdlog::warn(
+          "no node that answers has data, and cluster.toml forbids an empty start; if every disk "
+          "is "
+          "lost, remove its line `may_bootstrap = false`, restart the nodes and import a backup");
+    }
     apply_action(choose_action(evidence, sources, is_merge_complete), sources.size() + 1);
   };
   merge_replicas(context_, replica_query, bind_attempt(count_sources));

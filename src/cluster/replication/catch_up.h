@@ -71,6 +71,7 @@ class CatchUp {
   std::set<NodeId> omitted_ids_;
   TimePoint recovery_deadline_;
   bool has_requested_replica_query_ = false;
+  bool has_logged_empty_start_ = false;
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };

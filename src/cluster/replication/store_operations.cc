@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "jobs/configuration_record.h"
 #include "jobs/tombstone.h"
 
 namespace neroli {

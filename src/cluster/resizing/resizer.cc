@@ -1,7 +1,8 @@
 #include "cluster/resizing/resizer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <utility>
 
 #include "base/errors.h"
@@ -10,6 +11,7 @@
 #include "cluster/replication/replica_summary.h"
 #include "cluster/resizing/resize_plan.h"
 #include "cluster/scheduling/admission.h"
+#include "jobs/configuration_record.h"
 
 namespace neroli {
 namespace {
@@ -18,13 +20,6 @@ constexpr Duration kResizePingTimeout = std::chrono::seconds(1);
 // A longer transfer continues, and a later step finds less to copy.
 constexpr Duration kTransferTimeout = std::chrono::seconds(5);
 constexpr Duration kDrainTimeout = std::chrono::seconds(60);
-
-// The ID of the record that holds the accepted value of the Paxos for `epoch`.
-JobId get_proposal_record_id(std::uint32_t epoch) {
-  JobId id = kConfigurationRecordId;
-  boost::endian::store_big_u32(&id[1], epoch);
-  return id;
-}
 
 Proposal create_configuration_write(const JobId& id, std::uint32_t generation,
                                     const Configuration& configuration) {
@@ -92,7 +87,8 @@ void Resizer::observe_record(const StoredRecord& record) {
 void Resizer::handle_view_update() {
   const Configuration& configuration = *context_.environment.configuration;
   Replica& replica = context_.replica;
-  if (is_storing_ || !replica.is_ready() ||
+  // An empty store must stay so until it has merged another, or it would count as a restored one.
+  if (is_storing_ || !replica.is_writable() || replica.is_empty() ||
       replica.get_stored_version(kConfigurationRecordId).generation >= configuration.get_epoch()) {
     return;
   }
@@ -216,6 +212,11 @@ void Resizer::choose_configuration(const ConfigurationPointer& proposal, const C
   };
   const auto write_value = [=, this](ClaimPromises::Ballot ballot,
                                      const ConfigurationPointer& value) {
+    // This node would exit at the choice, before any other has learned of it.
+    if (const NodeId self = context_.environment.node_id; !value->contains(self)) {
+      return callback(ServiceError{ServiceErrorCode::kUnavailable,
+                                   fmt::format("node {} is leaving; ask another one", self)});
+    }
     replicator_.commit_proposals(
         {create_configuration_write(id, ballot.term, *value)}, {}, [=, this](const auto& records) {
           if (!records) return abandon_ballot();
@@ -243,9 +244,12 @@ void Resizer::handle_request(NodeId origin, const wire::ResizeRequest& request,
   const Environment& environment = context_.environment;
   if (request.has_drain()) {
     if (!drain_timer_ && environment.configuration->is_departing(environment.node_id)) {
-      const auto finish_drain = [this] { is_drained_ = true; };
+      const auto finish_drain = [this] {
+        is_drained_ = true;
+        membership_.announce_readiness();
+      };
       drain_timer_ = environment.clock->start_timer(kDrainTimeout, finish_drain);
-      scheduler_.hand_over_searches(finish_drain);
+      scheduler_.get_members().hand_over_searches(finish_drain);
     }
     return reply(is_drained_);
   }

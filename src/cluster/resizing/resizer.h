@@ -29,6 +29,10 @@ class Resizer {
   void observe_record(const StoredRecord& record);
   // Stores the configuration, if this node has only heard of it.
   void handle_view_update();
+  // True once this leaving node has handed its searches over. It starts no further one, so it must
+  // report itself unready: its queued jobs then get other drivers, even if the resize is
+  // interrupted.
+  [[nodiscard]] bool is_drained() const { return is_drained_; }
 
  private:
   using Callback = ServiceCallback<ResizeStatus>;
