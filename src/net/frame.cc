@@ -120,19 +120,22 @@ std::string encode_hello(const Hello& hello) {
   wire_hello.receiver = hello.receiver;
   wire_hello.boot_id = hello.boot_id;
   wire_hello.dial_count = hello.dial_count;
-  return std::string(view_value_bytes(wire_hello));
+  return fmt::format("{}{} {}", view_value_bytes(wire_hello), hello.peer_address,
+                     hello.http_address);
 }
 
 Hello decode_hello(std::string_view bytes) {
-  if (bytes.size() != sizeof(WireHello)) {
-    throw CorruptDataError(
-        fmt::format("hello has {} bytes, expected {}", bytes.size(), sizeof(WireHello)));
+  const std::size_t space_index = bytes.find(' ', sizeof(WireHello));
+  if (space_index == std::string_view::npos) {
+    throw CorruptDataError(fmt::format("hello has {} bytes, and no addresses", bytes.size()));
   }
   const auto wire_hello = load_unaligned<WireHello>(bytes.data());
   return {.sender = wire_hello.sender.value(),
           .receiver = wire_hello.receiver.value(),
           .boot_id = wire_hello.boot_id.value(),
-          .dial_count = wire_hello.dial_count.value()};
+          .dial_count = wire_hello.dial_count.value(),
+          .peer_address = std::string(bytes.substr(0, space_index).substr(sizeof(WireHello))),
+          .http_address = std::string(bytes.substr(space_index + 1))};
 }
 
 }  // namespace neroli

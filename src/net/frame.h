@@ -71,6 +71,9 @@ struct Hello {
   NodeId receiver = 0;
   BootId boot_id = 0;
   std::uint64_t dial_count = 0;  // How often this boot of `sender` has dialed `receiver`.
+  // By the sender's own cluster.toml. Neither has a space, and a worker's are empty.
+  std::string peer_address{};
+  std::string http_address{};
   bool operator==(const Hello&) const = default;
 };
 

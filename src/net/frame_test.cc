@@ -74,7 +74,12 @@ TEST(FrameTest, RejectsInvalidFieldsUnderAValidChecksum) {
 }
 
 TEST(FrameTest, RoundTripsAHello) {
-  const Hello hello{.sender = 1, .receiver = 2, .boot_id = ~BootId{0}, .dial_count = 4};
+  const Hello hello{.sender = 1,
+                    .receiver = 2,
+                    .boot_id = ~BootId{0},
+                    .dial_count = ' ',
+                    .peer_address = "[::1]:7400",
+                    .http_address = "node:7401"};
   EXPECT_EQ(decode_hello(encode_hello(hello)), hello);
   EXPECT_THROW(decode_hello("short"), CorruptDataError);
 }

@@ -122,6 +122,12 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     message_handlers_.at(static_cast<std::size_t>(channel)) = std::move(handler);
   }
 
+  [[nodiscard]] const Hello* find_hello(NodeId peer_id) const override {
+    const auto peer = peers_.find(peer_id);
+    return peer != peers_.end() && peer->second.state == LinkState::kOpen ? &peer->second.hello
+                                                                          : nullptr;
+  }
+
   void add_disconnect_handler(DisconnectHandler handler) override {
     disconnect_handlers_.push_back(std::move(handler));
   }
@@ -252,10 +258,14 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
 
   void send_hello(NodeId peer_id) {
     const Peer& peer = get_peer(peer_id);
-    const Hello hello{.sender = options_.node_id,
-                      .receiver = peer_id,
-                      .boot_id = options_.boot_id,
-                      .dial_count = peer.dial_count};
+    Hello hello{.sender = options_.node_id,
+                .receiver = peer_id,
+                .boot_id = options_.boot_id,
+                .dial_count = peer.dial_count};
+    if (const auto own = options_.addresses.find(hello.sender); own != options_.addresses.end()) {
+      hello.peer_address = format_network_address(own->second);
+      hello.http_address = options_.http_address;
+    }
     peer.connection->get_send_queue().push_message(kHelloStream, encode_hello(hello));
     peer.connection->schedule_flush();
   }

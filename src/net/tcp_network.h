@@ -18,6 +18,8 @@ class io_context;
 
 namespace neroli {
 
+struct Hello;
+
 struct TcpNetworkOptions {
   NodeId node_id = 0;
   BootId boot_id = 0;
@@ -25,6 +27,7 @@ struct TcpNetworkOptions {
   std::string secret;
   // The nodes of cluster.toml. These addresses take precedence over those of a roster.
   std::map<NodeId, NetworkAddress> addresses;
+  std::string http_address;                    // This node's, for its hellos.
   ConfigurationPointer configuration;          // Of the first roster.
   std::optional<NetworkAddress> bind_address;  // Required of a worker.
   std::optional<int> listener_descriptor;
@@ -59,6 +62,8 @@ struct NetworkCounters {
 class TcpNetwork : public Network {
  public:
   [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
+  // Returns the hello of the open connection to `peer_id`, or null.
+  [[nodiscard]] virtual const Hello* find_hello(NodeId peer_id) const = 0;
   // A changed `secret` closes every connection, so that the previous secret grants no access.
   virtual void set_secret(std::string_view secret) = 0;
 };

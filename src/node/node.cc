@@ -41,6 +41,8 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   options.secret = read_peer_secret(node_options.config);
   for (const NodeConfig& node : node_options.config.nodes) {
     options.addresses[node.id] = node.peer_address;
+    if (node.id == options.node_id)
+      options.http_address = format_network_address(node.http_address);
   }
   options.configuration = environment.configuration;
   const NetworkAddress own_address = node_options.worker_address

@@ -51,6 +51,9 @@ class Node {
   }
   [[nodiscard]] DiskUsage get_disk_usage() const { return file_system_->get_usage(); }
   [[nodiscard]] JobService& get_job_service() const { return *job_service_; }
+  [[nodiscard]] const Hello* find_hello(NodeId peer_id) const {
+    return network_->find_hello(peer_id);
+  }
   [[nodiscard]] const NetworkCounters& get_network_counters() const {
     return network_->get_counters();
   }

@@ -192,6 +192,11 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
       member = convert_node_config(*config);
       member.change = change;
     }
+    // A node that has moved connects to this one before this one's cluster.toml is edited.
+    if (const Hello* hello = node.find_hello(member.id)) {
+      member.peer_address = hello->peer_address;
+      member.http_address = hello->http_address;
+    }
     Json& entry = nodes.emplace_back(encode_node_json(member));
     entry["state"] = status.nodes.at(member.id).is_live ? "up" : "down";
     entry["is_ready"] = status.nodes.at(member.id).is_ready;

@@ -1,8 +1,10 @@
 """A lost host name and too many workers do not keep the nodes from serving."""
 
+import json
 import socket
 import subprocess
 import sys
+import tomllib
 
 from service_case import ServiceCase
 from support import BINARY, NODE_RESOURCES, PARKING, run_tests, wait_until
@@ -82,6 +84,24 @@ class ConnectionTest(ServiceCase):
             "$0" submit "$1" --config main/cluster.toml --timeout 60
         """
         self.run_program(*namespace, setup + script, BINARY, PARKING)
+
+    def test_node_shows_the_address_to_which_a_peer_has_moved(self):
+        config = self.start_cluster("main", 2)
+        first_node, moved_node = tomllib.loads(config.read_text())["nodes"]
+        self.run_cluster("down", "--id", 1)
+        text = config.read_text()
+        for key in ("peer_address", "http_address"):
+            address = moved_node[key].replace("127.0.0.1", "127.0.0.2")
+            text = text.replace(moved_node[key], address)
+            moved_node[key] = address
+        config.write_text(text)
+        self.run_cluster("up")
+        header = f"Authorization: Bearer {(config.parent / 'token').read_text().strip()}"
+        url = f"http://{first_node['http_address']}/v1/cluster"
+        reply = self.run_program("curl", "--noproxy", "*", "--header", header, url)
+        shown_node = json.loads(reply.stdout)["nodes"][1]
+        for key in ("peer_address", "http_address"):
+            self.assertEqual(shown_node[key], moved_node[key])
 
     def test_workers_beyond_the_descriptor_limit_are_not_admitted(self):
         self.addCleanup(self.run_cluster, "down")
