@@ -66,6 +66,7 @@ describes the current release.
 | [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
 | [Store notes](store-notes.md) | What shows that a store was not rolled back? |
+| [Roles](roles.md), [deletion](deletion.md) | Who sees a job, and how does it leave every file? |
 | [One data directory](one-data-directory.md) | Which store does a node start, and which process does a command signal? |
 
 ## Checks
@@ -76,7 +77,9 @@ describes the current release.
 | [Simulation](simulation.md), [checking the catch-up](checking-catch-up.md) | Which bugs do the simulator and the models find? |
 | [Promise check](promise-check.md), [on separate machines](separate-machines-check.md) | Do real processes keep the guarantees? |
 | [Cuts and lookaheads](cut-and-lookahead-check.md), [analyses and rule keys](design-check.md) | What did faults and a second solver that were aimed at them find? |
+| [Late changes](late-changes-check.md) | Did changes that only their authors had tested hold? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
+| [Deployment](deployment.md) | How are containers, ARM and the Python client checked? |
 | [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
 
 ## Tools for designers
