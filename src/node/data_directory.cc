@@ -62,6 +62,11 @@ DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_i
       expected_identity_(fmt::format("cluster {:016x} {}", cluster_id,
                                      node_id ? fmt::format("node {}", *node_id) : "worker")) {
   create_private_directory(path_);
+  if (node_id && has_file(path_ / kRemovalMarkerName)) {
+    throw InputError(fmt::format(
+        "data directory {} belongs to a node that has been removed from its cluster by a resize",
+        path_.string()));
+  }
   bind_directory();
 }
 
@@ -102,7 +107,7 @@ void DataDirectory::bind_directory() {
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
   static const std::regex kEntryNames(
-      fmt::format(R"(identity(\.copy)?|lock|positions|cluster-[0-9a-f]{{16}}|jobs\.db{})",
+      fmt::format(R"(identity(\.copy)?|lock|positions|removed|cluster-[0-9a-f]{{16}}|jobs\.db{})",
                   kStoreSuffixPattern));
   if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;

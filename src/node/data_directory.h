@@ -10,12 +10,16 @@
 
 namespace neroli {
 
+// An empty file in the data directory of a node that a resize has removed. Its store need not know
+// of that, and beside empty nodes with a stale cluster.toml would look like a restored one.
+inline constexpr const char* kRemovalMarkerName = "removed";
+
 // Holds the lock on a node's data directory, which is bound to one cluster and node ID at its first
 // use. Otherwise one disk could count as two members of a majority.
 class DataDirectory {
  public:
-  // Throws InputError if the directory is bound to another node, and StorageError if it is locked
-  // or not accessible. A worker has no `node_id`.
+  // Throws InputError if the directory is bound to another node or has the removal marker, and
+  // StorageError if it is locked or not accessible. A worker has no `node_id`.
   DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
                 std::optional<NodeId> node_id);
 

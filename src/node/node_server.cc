@@ -220,6 +220,11 @@ void NodeServer::run_in_foreground() {
   parts_->http_server->start_serving(*parts_->router);
   parts_->io_context.run();
   if (node.is_removed()) {
+    try {
+      write_file_durably(node.get_options().data_directory / kRemovalMarkerName, "", 0644);
+    } catch (const StorageError& error) {
+      spdlog::warn("{}", error.what());
+    }
     throw InputError(
         fmt::format("node {} has been removed from the cluster by a resize; its data "
                     "directory {} is no longer used",

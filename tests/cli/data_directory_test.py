@@ -51,7 +51,9 @@ class DataDirectoryCase(ServiceCase):
 
     def permit_bootstrap(self):
         """Lets a node of a cluster that has started run on an empty directory."""
-        text, count = re.subn("may_bootstrap = false.*\n", "", (self.directory / CONFIG).read_text())
+        text, count = re.subn(
+            "may_bootstrap = false.*\n", "", (self.directory / CONFIG).read_text()
+        )
         self.assertEqual(count, 1)
         self.write_file(CONFIG, text)
 

@@ -58,7 +58,9 @@ class ScaleRun(ResizeCase):
         first_count, *node_counts = self.arguments.node_counts
         self.start_cluster("main", first_count, ("--threads", 1, "--memory", "160MiB"))
         if puzzle := self.arguments.large_job:
-            job_id = self.run_neroli("submit", puzzle, "--representation", "positions").stdout.strip()
+            job_id = self.run_neroli(
+                "submit", puzzle, "--representation", "positions"
+            ).stdout.strip()
         load = self.start_load()
         time.sleep(2)
         print(f"{first_count} nodes: longest job {load.max_seconds:.2f} s")

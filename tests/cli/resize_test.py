@@ -61,7 +61,7 @@ class LocalResizeTest(ResizeCase):
         self.run_cluster("resize", "--local", 7)
         self.assert_healthy_nodes(range(7))
         stale_config = self.write_file("stale/cluster.toml", self.config.read_text())
-        self.assertIn("Node 3, 4, 5, 6 has left", self.run_cluster("resize", "--local", 3).stdout)
+        self.assertIn("Removed node 3, 4, 5, 6.", self.run_cluster("resize", "--local", 3).stdout)
         self.assertEqual(len(find_processes(self.config)), 3)
         self.run_cluster("resize", "--local", 5)
         self.run_cluster("down", "--id", "0,1")
@@ -84,7 +84,9 @@ class LocalResizeTest(ResizeCase):
             *("worker", "--address", f"127.0.0.1:{port + 6}", "--data-dir", "worker"),
             *NODE_RESOURCES,
         )
-        job_id = self.run_neroli("submit", LONG_PUZZLE, "--representation", "positions").stdout.strip()
+        job_id = self.run_neroli(
+            "submit", LONG_PUZZLE, "--representation", "positions"
+        ).stdout.strip()
         client = self.start_process("result", job_id, "--wait")
         wait_until(
             lambda: self.get_job(job_id).get("progress", {}).get("node_count", 0) > 1,
@@ -134,7 +136,9 @@ class LocalResizeTest(ResizeCase):
         self.start_cluster("main", 1)
         port = self.select_base_port(1)
         with socket.create_server(("127.0.0.1", port)):
-            failure = self.run_cluster("resize", "--local", 1, "--base-port", port, expected_status=3)
+            failure = self.run_cluster(
+                "resize", "--local", 1, "--base-port", port, expected_status=3
+            )
         self.assertIn("node 1 did not start", failure.stderr)
         self.assertIn("unfinished", self.run_cluster("status").stderr)
         self.solve_job()
@@ -147,22 +151,24 @@ class LocalResizeTest(ResizeCase):
         self.solve_job()
         stale = self.directory / "stale"
         shutil.copytree(self.config.parent, stale, ignore=shutil.ignore_patterns("node-*"))
+        self.signal_node(2, signal.SIGKILL)  # Its store never learns of the resize.
         self.run_cluster("resize", "--local", 3, "--base-port", self.select_base_port(3))
         for node_id in range(3):
             shutil.move(self.config.parent / f"node-{node_id}", stale)
-        removed = self.run_neroli(
-            *("node", "--config", stale / "cluster.toml", "--id", 0, *NODE_RESOURCES),
-            expected_status=2,
-        )
-        self.assertIn("node 0 has been removed", removed.stderr)
+        node_command = ("node", "--config", stale / "cluster.toml", *NODE_RESOURCES, "--id")
+        for node_id in range(3):
+            removed = self.run_neroli(*node_command, node_id, expected_status=2)
+            self.assertIn("has been removed", removed.stderr)
+        # Without the marker, a node that has seen the resize learns the rest from the new nodes.
+        (stale / "node-0" / "removed").unlink()
+        self.run_neroli(*node_command, 0, expected_status=2)
+        self.assertTrue((stale / "node-0" / "removed").exists())
 
         for node_id in range(3):
             shutil.rmtree(stale / f"node-{node_id}")
         self.run_neroli("cluster", "up", "--dir", stale, expected_status=2)
         for node_id in range(3):
-            self.start_process(
-                "node", "--config", stale / "cluster.toml", "--id", node_id, *NODE_RESOURCES
-            )
+            self.start_process(*node_command, node_id)
         time.sleep(1)
         refusal = self.run_neroli(
             "solve", PARKING, "--config", stale / "cluster.toml", "--timeout", 3, expected_status=3
@@ -211,6 +217,7 @@ class SshResizeTest(ResizeCase, SshCase):
         self.assertEqual(len(find_processes(self.remote_directory)), 3)
         old_file = self.remote_directory / "127.0.0.2" / "cluster.toml"
         self.assertIn("may_bootstrap = false", old_file.read_text())
+        self.assertTrue((old_file.parent / "node-2" / "removed").exists())
         self.run_cluster("restart", "--id", 6)
         self.assert_healthy_nodes([3, 4, 6])
         self.assert_jobs_survive(load)

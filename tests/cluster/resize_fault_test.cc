@@ -95,12 +95,13 @@ class ResizeRun {
   }
 
   // Nodes restart with stale files, so an earlier set of voters counts too: if all of it ran on
-  // old disks, that would be a restore. The rule is strict for removed nodes and small sets.
+  // old disks, that would be a restore. The rule is strict for departing nodes and small sets.
   [[nodiscard]] bool may_lose_disk(NodeId id) const {
     const auto is_safe = [&](const auto& ids) { return has_intact_majority(ids, id); };
     const auto is_safe_in_epoch = [&](const auto& entry) {
       return std::ranges::all_of(entry.second->get_voter_sets(), [&](const auto& ids) {
-        return is_safe(ids) || (entry.second != newest_ && newest_->contains(id) && ids.size() > 2);
+        return is_safe(ids) ||
+               (entry.second != newest_ && !newest_->is_departing(id) && ids.size() > 2);
       });
     };
     return std::ranges::all_of(configurations_, is_safe_in_epoch) &&

@@ -119,7 +119,8 @@ TEST_F(ResizeTest, ReadDoesNotCountRepliesFromBeforeTheTransfer) {
     return simulation::MessageAction{.copy_count = is_lost ? 0U : 1U};
   });
   std::optional<ServiceResult<Job>> result;
-  cluster_->get_service(4).get_job(job.id, {}, [&](ServiceResult<Job> value) { result = value; });
+  cluster_->get_service(4).get_job(job.id, {},
+                                   [&](const ServiceResult<Job>& value) { result = value; });
   simulator.run_for(20ms);
   drops_messages = false;
   simulator.pause_node(4);

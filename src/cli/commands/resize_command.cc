@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "api/configuration_json.h"
@@ -70,8 +71,8 @@ class ResizeCommand {
                std::ranges::any_of(config.nodes, uses_https) ? " and certificate" : "");
     if (removed_ids_.empty()) return;
     fmt::print(
-        "Node {} has left. Delete its data directory: it keeps every job, also those that are "
-        "deleted later.\n",
+        "Removed node {}. Delete the data directory of each: it keeps every job, also those that "
+        "are deleted later.\n",
         fmt::join(removed_ids_, ", "));
   }
 
@@ -167,13 +168,20 @@ class ResizeCommand {
     }
     std::vector<NodeId> removed_ids = old_config.list_ids();
     std::erase_if(removed_ids, [&](NodeId id) { return configuration.contains(id); });
-    // A removed node ends by itself, unless it is paused or cut off.
-    if (!options_.skips_launch && !removed_ids.empty()) {
-      for (const LaunchFailure& failure : create_launcher(cluster_)->stop_nodes(removed_ids))
-        print_warning(failure + "; it no longer votes, and ends when it reaches the cluster");
-    }
+    if (!options_.skips_launch && !removed_ids.empty()) retire_nodes(removed_ids);
     removed_ids_.insert(removed_ids_.end(), removed_ids.begin(), removed_ids.end());
     write_config(config);
+  }
+
+  // A removed node does both by itself, unless it is stopped, paused or cut off.
+  void retire_nodes(const std::vector<NodeId>& node_ids) const {
+    const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster_);
+    std::set<LaunchFailure> failures;
+    std::ranges::move(launcher->mark_removed_nodes(node_ids),
+                      std::inserter(failures, failures.end()));
+    std::ranges::move(launcher->stop_nodes(node_ids), std::inserter(failures, failures.end()));
+    for (const LaunchFailure& failure : failures)
+      print_warning(failure + "; it no longer votes, but stop it and delete its data directory");
   }
 
   void write_config(const ClusterConfig& config) {

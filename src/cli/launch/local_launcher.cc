@@ -18,6 +18,7 @@
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/node_processes.h"
 #include "cli/process.h"
+#include "node/data_directory.h"
 #include "node/node_options.h"
 #include "storage/file_descriptor.h"
 
@@ -121,6 +122,19 @@ class LocalLauncher final : public NodeLauncher {
     }
     for (const NodeId node_id : node_ids)
       remove_unlocked_file(cluster_.get_node_path(node_id, ".pid"));
+    return failures;
+  }
+
+  std::vector<LaunchFailure> mark_removed_nodes(std::span<const NodeId> node_ids) override {
+    std::vector<LaunchFailure> failures;
+    for (const NodeId node_id : node_ids) {
+      try {
+        const std::filesystem::path path = get_data_path(node_id);
+        if (is_directory(path)) write_file_durably(path / kRemovalMarkerName, "", 0644);
+      } catch (const std::runtime_error& error) {
+        failures.push_back(fmt::format("node {}: {}", node_id, error.what()));
+      }
+    }
     return failures;
   }
 

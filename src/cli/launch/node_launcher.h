@@ -49,6 +49,8 @@ class NodeLauncher {
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.
   virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
+  // Writes the removal marker to each node's data directory, if that exists.
+  virtual std::vector<LaunchFailure> mark_removed_nodes(std::span<const NodeId> node_ids) = 0;
   // Sends SIGHUP to each node that it started, once its host has the directory's credentials, and
   // returns when the node has loaded them or has failed to.
   virtual std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) = 0;

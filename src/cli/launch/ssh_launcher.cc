@@ -15,6 +15,7 @@
 #include "cli/launch/remote_nodes.h"
 #include "cli/process.h"
 #include "node/api_tokens.h"
+#include "node/data_directory.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
@@ -120,6 +121,20 @@ class SshLauncher final : public NodeLauncher {
           format_stop_script(get_remote_directory(), cluster_.config,
                              nodes.remote_nodes.list_running_nodes(nodes.node_ids), nodes.node_ids),
           kRemoteStopTimeout);
+    });
+  }
+
+  std::vector<LaunchFailure> mark_removed_nodes(std::span<const NodeId> node_ids) override {
+    return visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      std::string script;
+      for (const NodeId node_id : nodes.node_ids) {
+        const std::filesystem::path directory =
+            std::filesystem::path(get_remote_directory()) / nodes.host /
+            get_data_directory(cluster_.config.get_node(node_id));
+        script += fmt::format("if test -d {0}; then touch -- {0}/{1}; sync -- {0}; fi; ",
+                              quote_for_shell(directory.string()), kRemovalMarkerName);
+      }
+      run_script(nodes.host, script, kListTimeout);
     });
   }
 
