@@ -47,7 +47,8 @@ class AimedFaults {
                                         "engine.sealed_lookahead", "engine.migrate_runs",
                                         "engine.seed_snapshot",    "engine.checkpoint_confirmed"};
     constexpr std::array kReplayProbes = {"engine.resume_from_seeds", "engine.replay_seed",
-                                          "engine.read_partial_run", "engine.recovery"};
+                                          "engine.read_partial_run", "engine.recovery",
+                                          "engine.cache_adopts_seeds"};
     const std::string name = follows_fault && random_.draw_boolean(0.4)
                                  ? random_.draw_element(kReplayProbes)
                                  : random_.draw_element(kStepProbes);

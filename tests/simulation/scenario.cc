@@ -56,6 +56,7 @@ SearchTuning draw_tuning(Random& random) {
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
   if (random.draw_boolean(0.3)) tuning.trace_memory_bytes = draw_log_uniform(random, 3000, 30'000);
   if (random.draw_boolean(0.5)) tuning.min_repetition_saving = tuning.large_step_key_count = 0;
+  if (random.draw_boolean(0.5)) tuning.min_cached_step_time = draw_log_uniform(random, 10us, 10ms);
   return tuning;
 }
 

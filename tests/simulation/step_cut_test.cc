@@ -116,6 +116,26 @@ TEST_P(StepCutTest, SecondFailureCutsTheResumedStep) {
   EXPECT_EQ(verify_result(0).recoveries, 2);
 }
 
+TEST_P(StepCutTest, SurvivorsOfALongStepRepeatNoFinishedTask) {
+  const auto count_expansions = [&](Duration min_cached_step_time) {
+    Scenario scenario = create_cut_scenario();
+    scenario.tuning.min_cached_step_time = min_cached_step_time;
+    scenario.tuning.min_lookahead_key_count = UINT32_MAX;
+    LargeJob job(scenario, puzzle_);
+    job.submit_job(0, options_);
+    job.wait_for_depth(0, GetParam());
+    job.cluster.simulator.pause_node(2);
+    job.cluster.simulator.run_for(1s);
+    restart_with_empty_disk(job, 2);
+    const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+    EXPECT_EQ(outcome.result, puzzle_.result);
+    return outcome.statistics.positions_expanded;
+  };
+  EXPECT_LT(count_expansions({}), count_expansions(1h));
+  EXPECT_GT(count_probes("engine.cache_adopts_seeds"), 0);
+  EXPECT_EQ(count_probes("engine.digest_mismatch"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Depths, StepCutTest, ::testing::Values(30, 41, 52, 79, 90));
 
 enum class Damage : std::uint8_t {

@@ -99,6 +99,10 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
     // The next replay then starts at this step, not at the one before it.
     if (round_ && round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
   }
+  if (round_ && round_->plan.cut) {
+    if (auto snapshot = round_->plan.cut->take_snapshot(/*is_last=*/true))
+      log_.replace_kept_snapshot(std::move(*snapshot));
+  }
   // The cached runs can be the cause.
   if (is_storage_failure(failure) || is_corruption(failure) ||
       failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
@@ -289,8 +293,12 @@ void AttemptMember::begin_round() {
 void AttemptMember::read_step_cache() {
   const wire::SearchState& state = table_->get_state();
   StepCache& cache = job_->step_cache;
-  if (is_step_cached(state, state.step()) && state.action() == wire::ROUND_ACTION_STEP &&
-      state.suspension() != wire::SUSPENSION_BARRIER && !table_->is_single_task_round()) {
+  // The second copy of a step's output costs time and memory, which only a long step repays.
+  const bool is_long = state.members_size() > 1 && node_.run_store->is_mostly_free() &&
+                       job_->last_round_time >= node_.tuning.min_cached_step_time;
+  if ((is_step_cached(state, state.step()) || is_long || cache.has_results()) &&
+      state.action() == wire::ROUND_ACTION_STEP && state.suspension() != wire::SUSPENSION_BARRIER &&
+      !table_->is_single_task_round()) {
     table_->set_cached_results(cache.begin_step(table_->create_snapshot().value()));
   } else {
     cache.discard_results();
@@ -338,6 +346,7 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   round_ = nullptr;
   if (table_) {
     job_->step_cache.end_step(invite_.attempt_id());
+    job_->last_round_time = elapsed;
     if (has_next_round(table->get_state())) send_joins(*table_, old_width, links_);
     return publish_round_end(summary, elapsed);
   }

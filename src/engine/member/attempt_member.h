@@ -44,6 +44,7 @@ struct MemberJob {
   StepCache step_cache = {};
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
   UnitHistory units = {};
+  Duration last_round_time{};
 };
 
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below

@@ -63,6 +63,9 @@ struct SearchTuning {
   std::uint64_t min_cut_key_count = 250'000;
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
+  // After a round of this duration, a member with spare memory keeps its finished tasks for a
+  // recovery. See journal/streamed-replay.md.
+  Duration min_cached_step_time = std::chrono::seconds(20);
   // From this size of a step on, a recovery waits for the output entries that are being written,
   // and a search of matrices postpones the checkpoint after its replay by one step.
   std::uint64_t large_step_key_count = 1'000'000;

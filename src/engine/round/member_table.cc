@@ -352,9 +352,9 @@ void MemberTable::interrupt_step(RoundPlan& plan, std::size_t first_index) {
 }
 
 StepResults MemberTable::take_finished_results() {
+  StepResults results = std::exchange(cached_results_, std::nullopt).value_or(StepResults());
   if (auto lookahead = std::exchange(sealed_lookahead_, std::nullopt))
     return std::move(lookahead->get_results());
-  StepResults results = std::exchange(cached_results_, std::nullopt).value_or(StepResults());
   if (results.intervals.empty()) return {};
   record_probe("engine.reuse_cached_tasks");
   load_ = 0;  // The round's time says nothing about the speed.
@@ -379,6 +379,8 @@ void MemberTable::plan_cut(RoundPlan& plan, const RunTable& runs,
       LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT), {runs}},
       std::max(key_count / kMaxSnapshotCount, context_->node.tuning.min_cut_key_count));
   plan.cut->add_results(results);
+  // The cache lacks the results of a lookahead.
+  if (plan.input->caches_output) plan.cut->separate_results();
 }
 
 void MemberTable::route_results(RoundPlan& plan, const StepResults& results) {

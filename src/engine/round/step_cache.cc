@@ -4,7 +4,25 @@
 #include <unordered_set>
 #include <utility>
 
+#include "base/probe.h"
+
 namespace neroli {
+namespace {
+
+std::unordered_set<const StoredRun*> collect_addresses(const RunList& runs) {
+  std::unordered_set<const StoredRun*> addresses;
+  for (const auto& run : runs) addresses.insert(run.get());
+  return addresses;
+}
+
+bool has_chunk_in(const Run& index, const IntervalSet& intervals) {
+  return std::ranges::any_of(index.chunks, [&](const Chunk& chunk) {
+    const PrefixInterval bounds{chunk.first_prefix, chunk.last_prefix};
+    return have_overlap({&bounds, 1}, intervals);
+  });
+}
+
+}  // namespace
 
 bool is_step_cached(const wire::SearchState& state, std::uint64_t step) {
   constexpr std::uint64_t kCachedStepCount = 4;
@@ -30,27 +48,56 @@ void StepResults::add_task(const StepTask& task, const TaskResult& result) {
 
 // A replay takes each prefix from one source, so no further run has a prefix of the earlier input.
 // Equal positions would not suffice, because recomputed candidates have other digests.
-StepResults StepCache::begin_step(const LogEntry& snapshot) {
-  std::unordered_set<const StoredRun*> present_runs;
-  std::vector<std::weak_ptr<StoredRun>> input;
-  for (const RunList& list : snapshot.content.runs) {
-    for (const auto& run : list) {
-      present_runs.insert(run.get());
-      input.push_back(run);
-    }
+bool StepCache::has_same_input(const RunTable& runs) const {
+  return std::ranges::all_of(kRunRoles, [&](RunRole role) {
+    const auto addresses = collect_addresses(runs[role]);
+    return std::ranges::all_of(input_[role], [&](const std::weak_ptr<StoredRun>& run) {
+      return addresses.contains(run.lock().get());
+    });
+  });
+}
+
+// Only this node's cut makes these runs candidates. A task on seeds writes the same depth and
+// equivalent products, and passes the private runs on as the older depth.
+bool StepCache::adopt_seeds(const RunTable& runs) {
+  const RunList& seeds = results_.output[kPreviousRole];
+  const auto candidates = collect_addresses(runs[kCandidateRole]);
+  const auto is_candidate = [&](const auto& seed) { return candidates.contains(seed.get()); };
+  if (seeds.empty() || !std::ranges::all_of(seeds, is_candidate)) return false;
+  const IntervalSet other_intervals = subtract_intervals(IntervalSet(1), results_.intervals);
+  RunList older_runs;
+  KeyDigest older_digest;
+  for (const auto& run : runs[kPrivateRole]) {
+    const std::shared_ptr<const Run> index = run->get_index();
+    if (!has_chunk_in(*index, results_.intervals)) continue;
+    if (has_chunk_in(*index, other_intervals)) return false;
+    older_runs.push_back(run);
+    older_digest += run->get_digest();
   }
-  const auto is_present = [&](const std::weak_ptr<StoredRun>& run) {
-    return present_runs.contains(run.lock().get());
-  };
+  record_probe("engine.cache_adopts_seeds");
+  results_.output[kOlderRole] = std::move(older_runs);
+  SumList& written_digests = *results_.summary.mutable_written_digests();
+  clear_digest(written_digests, kOlderRole);
+  add_digest(written_digests, kOlderRole, older_digest);
+  SumList& read_digests = *results_.summary.mutable_read_digests();
+  read_digests.Clear();
+  add_digest(read_digests, kCandidateRole, get_digest(written_digests, kPreviousRole));
+  add_digest(read_digests, kPrivateRole, older_digest);
+  return true;
+}
+
+StepResults StepCache::begin_step(const LogEntry& snapshot) {
   const wire::EntryHeader& header = snapshot.header;
-  if (header.step() != header_.step() || header.history_id() != header_.history_id() ||
-      !std::ranges::all_of(input_, is_present) ||
-      !subtract_intervals(results_.intervals, decode_intervals(header.covered())).empty())
+  const RunTable& runs = snapshot.content.runs;
+  if (!has_results() || header.step() != header_.step() ||
+      header.history_id() != header_.history_id() ||
+      !subtract_intervals(results_.intervals, decode_intervals(header.covered())).empty() ||
+      !(has_same_input(runs) || adopt_seeds(runs)))
     discard_results();
   header_.set_step(header.step());
   header_.set_history_id(header.history_id());
   header_.set_attempt_id(header.attempt_id());
-  input_ = std::move(input);
+  for (const RunRole role : kRunRoles) input_[role].assign(runs[role].begin(), runs[role].end());
   return results_;
 }
 
@@ -64,7 +111,7 @@ void StepCache::add_task(std::uint64_t attempt_id, const StepTask& task, const T
 void StepCache::end_step(std::uint64_t attempt_id) {
   if (attempt_id != header_.attempt_id()) return;
   header_.Clear();
-  input_.clear();
+  input_ = {};
   results_ = {};
 }
 

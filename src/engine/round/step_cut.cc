@@ -44,8 +44,14 @@ void StepCut::add_results(const StepResults& results) {
     read_key_count_ += get_digest(read_digests, role).count;
 }
 
-std::optional<LogEntry> StepCut::take_snapshot() {
-  if (read_key_count_ < (unfinished_intervals_.empty() ? 1 : key_interval_)) return std::nullopt;
+void StepCut::separate_results() {
+  separate_intervals_ =
+      subtract_intervals(decode_intervals(header_.covered()), unfinished_intervals_);
+}
+
+std::optional<LogEntry> StepCut::take_snapshot(bool is_last) {
+  if (read_key_count_ < (is_last || unfinished_intervals_.empty() ? 1 : key_interval_))
+    return std::nullopt;
   record_probe("engine.cut_step");
   read_key_count_ = 0;
   const auto unfinished = std::make_shared<const IntervalSet>(unfinished_intervals_);
@@ -74,9 +80,13 @@ std::optional<LogEntry> StepCut::take_snapshot() {
   // An input with accepted runs is wrong, which the digests of the resumed step must still show.
   for (const RunRole role : {kGoalRole, kPrivateRole, kAcceptedRole})
     content.runs[role] = input_[role];
-  for (const auto& run : input_[kPreviousRole]) {
-    add_part(kPreviousRole, run, unfinished, *finished);
-    add_part(kPrivateRole, run, finished, *unfinished);
+  for (const auto& run : input_[kPreviousRole]) add_part(kPreviousRole, run, unfinished, *finished);
+  for (const IntervalSet& part :
+       {separate_intervals_, subtract_intervals(*finished, separate_intervals_)}) {
+    if (part.empty()) continue;
+    const auto intervals = std::make_shared<const IntervalSet>(part);
+    const IntervalSet others = subtract_intervals(decode_intervals(header_.covered()), part);
+    for (const auto& run : input_[kPreviousRole]) add_part(kPrivateRole, run, intervals, others);
   }
   RunList& candidates = content.runs[kCandidateRole];
   candidates.insert(candidates.end(), completed_runs_.begin(), completed_runs_.end());

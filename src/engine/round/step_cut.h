@@ -19,13 +19,19 @@ class StepCut {
   // Precondition: results.output has the whole depth of results.intervals, for all owners.
   void add_results(const StepResults& results);
 
-  // Returns a snapshot that should replace the last one, if one is due.
-  std::optional<LogEntry> take_snapshot();
+  // Keeps the private runs of the results so far apart from those of later ones, which a StepCache
+  // can then use alone.
+  void separate_results();
+
+  // Returns a snapshot that should replace the last one, if one is due. With `is_last`, any further
+  // result makes it due.
+  std::optional<LogEntry> take_snapshot(bool is_last = false);
 
  private:
   wire::EntryHeader header_;
   RunTable input_;  // Without the runs that only finished tasks need.
   IntervalSet unfinished_intervals_;
+  IntervalSet separate_intervals_;
   RunList completed_runs_;
   SumList cut_digests_;  // See LogEntry.
   SumList input_digests_ = sum_run_digests(input_);
