@@ -19,7 +19,7 @@ from end_to_end.workload import WORKLOAD_DIRECTORY, check_job, load_workload
 
 POLL_SECONDS = 0.05
 START_TIMEOUT_SECONDS = 60
-MEASUREMENTS = ("workers", "replace-workers", "lose-workers", "wipe-nodes")
+MEASUREMENTS = ("workers", "replace-workers", "lose-workers", "lose-node", "wipe-nodes")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--threads", type=int, default=1, help="of each node and worker (default: 1)")
     add("--memory", default="1GiB", help="of each node and worker (default: 1GiB)")
     add("--periods", type=float, nargs="+", default=[2], help="seconds between two failures")
-    add("--fraction", type=float, default=0.7, help="of the positions, for lose-workers")
+    add("--fraction", type=float, default=0.7, help="of the positions before a loss")
     add("--alone-seconds", type=float, help="the time of the nodes alone (default: measure it)")
     add("--base-port", type=int, help="the first port (default: a free range)")
     add("--timeout", type=float, default=600, help="seconds for each job")
@@ -44,13 +44,14 @@ def parse_arguments() -> argparse.Namespace:
 class ProcessCluster:
     """Nodes and workers as child processes. Each worker has a loopback address of its own."""
 
-    def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
+    def __init__(self, arguments: argparse.Namespace, directory: Path, node_count: int) -> None:
         self.arguments = arguments
+        self.node_count = node_count
         self.directory = directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.worker_numbers = itertools.count()
         command = [arguments.binary, "cluster", "init", "--dir", directory]
-        command += [f"--local={arguments.nodes}"]
+        command += [f"--local={node_count}"]
         command += [f"--base-port={arguments.base_port}"] if arguments.base_port else []
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
         self.config_file = directory / "cluster.toml"
@@ -87,7 +88,7 @@ class ProcessCluster:
 
     def is_ready(self) -> bool:
         """Returns true if every node is healthy and lists all workers."""
-        for node_index in range(self.arguments.nodes):
+        for node_index in range(self.node_count):
             with contextlib.closing(Session(self.client, node_index, 0)) as session:
                 try:
                     session.send_request("GET", "/healthz")
@@ -106,11 +107,14 @@ class FailureBenchmark:
         self.alone_seconds: float | None = arguments.alone_seconds
 
     @contextlib.contextmanager
-    def run_cluster(self, name: str, worker_count: int) -> Iterator[ProcessCluster]:
+    def run_cluster(
+        self, name: str, worker_count: int, extra_node_count: int = 0
+    ) -> Iterator[ProcessCluster]:
+        node_count = self.arguments.nodes + extra_node_count
         with tempfile.TemporaryDirectory(prefix="neroli-bench-") as directory:
-            cluster = ProcessCluster(self.arguments, Path(directory))
+            cluster = ProcessCluster(self.arguments, Path(directory), node_count)
             try:
-                for node_id in range(self.arguments.nodes):
+                for node_id in range(node_count):
                     cluster.start_node(node_id)
                 for _ in range(worker_count):
                     cluster.start_worker()
@@ -198,18 +202,25 @@ class FailureBenchmark:
 
             return self.run_with_periodic_faults(cluster, period, wipe_next_node)
 
-    def measure_lost_workers(self) -> Json:
+    def run_with_loss(self, cluster: ProcessCluster, names: list[str]) -> Json:
         min_count = self.arguments.fraction * self.workload.expected["reachable_positions"]
+
+        def destroy_machines(progress: Json) -> bool:
+            if not names or progress.get("positions_so_far", 0) < min_count:
+                return False
+            cluster.destroy_machines(names)
+            names.clear()
+            return True
+
+        return self.run_job(cluster, destroy_machines)
+
+    def measure_lost_workers(self) -> Json:
         with self.run_cluster("lose-workers", self.arguments.workers) as cluster:
+            return self.run_with_loss(cluster, cluster.list_workers())
 
-            def destroy_workers(progress: Json) -> bool:
-                names = cluster.list_workers()
-                if not names or progress.get("positions_so_far", 0) < min_count:
-                    return False
-                cluster.destroy_machines(names)
-                return True
-
-            return self.run_job(cluster, destroy_workers)
+    def measure_lost_node(self) -> Json:
+        with self.run_cluster("lose-node", 0, extra_node_count=1) as cluster:
+            return self.run_with_loss(cluster, [f"node-{cluster.node_count // 2}"])
 
     def run_measurement(self, name: str) -> Iterator[Json]:
         if name == "alone":
@@ -220,6 +231,8 @@ class FailureBenchmark:
             yield self.measure_undisturbed(name, self.arguments.workers)
         elif name == "lose-workers":
             yield self.measure_lost_workers()
+        elif name == "lose-node":
+            yield self.measure_lost_node()
         elif name == "replace-workers":
             yield from map(self.measure_replaced_workers, self.arguments.periods)
         else:

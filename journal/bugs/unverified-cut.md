@@ -20,3 +20,4 @@ The digests stay in memory, so neither the wire protocol nor the files change.
 
 **What remains.** Recomputed candidates have other digests, so missing ones still go unnoticed if a member is lost in the same step.
 That was so before cuts. A lookahead that ran too early is now one more way to miss them. A second recovery of one step still compares only depth d-1 and the goals.
+[A later check](../streamed-replay.md#what-a-cut-has-read) covers all of this but runs that never reach the input.
