@@ -53,7 +53,7 @@ std::uint64_t ReplayTable::get_representation_id(std::size_t index) const {
 }
 
 bool ReplayTable::has_units(std::size_t index) const {
-  return !plan_.unit_owners().empty() && get_representation_id(index) == state_.representation_id();
+  return !plan_.unit_owners().empty() && get_representation_id(index) == unit_representation_id_;
 }
 
 const ReplayTable::Pieces& ReplayTable::get_pieces(std::size_t index) const {

@@ -101,6 +101,8 @@ class ReplayTable final : public RoundTable {
   std::shared_ptr<const AttemptContext> context_;
   Slot slot_;
   wire::SearchState state_;
+  // That of the plan's units. An abandoned conversion changes the one in state_.
+  std::uint64_t unit_representation_id_ = state_.representation_id();
   wire::ReplayPlan plan_;
   EntryList entries_;                               // Until the first round.
   std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.
