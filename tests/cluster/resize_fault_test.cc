@@ -162,6 +162,9 @@ class ResizeRun {
            --count)
         target_ids.push_back(next_id_++);
     }
+    if (target_ids.size() >= 3 && newest_->get_phase() == ResizePhase::kStable &&
+        random_.draw_boolean(0.3))
+      target_ids.resize((target_ids.size() - 1) / 2);
     if (target_ids.empty()) return;
     // An accepted proposal of an interrupted resize can still be chosen in the same epoch.
     if (std::exchange(target_epoch_, newest_->get_epoch()) != newest_->get_epoch() &&
@@ -169,7 +172,22 @@ class ResizeRun {
       recent_targets_ = {newest_->list_ids_except(NodeChange::kLeaves)};
     recent_targets_.push_back(target_ids);
     start_joining_nodes();
+    if (random_.draw_boolean(0.5)) submit_jobs_without_nodes(target_ids);
     resizes_.emplace_back(simulator_, newest_, target_ids);
+  }
+
+  // Leaves jobs that a minority of the voters lacks, preferably of `target_ids`. Reads pause, so
+  // that no write-back does the work of the transfer.
+  void submit_jobs_without_nodes(std::vector<NodeId> target_ids) {
+    const std::vector<NodeId>& voter_ids = newest_->get_voter_sets().front();
+    std::erase_if(target_ids,
+                  [&](NodeId id) { return !std::ranges::binary_search(voter_ids, id); });
+    target_ids.resize(std::min(target_ids.size(), (voter_ids.size() - 1) / 2));
+    simulator_.get_network().partition_nodes(target_ids, LinkState::kReset);
+    read_resume_time_ = simulator_.get_time() + 300ms;
+    for (int count = 0; count < 3; ++count) send_request();
+    simulator_.run_for(40ms);
+    simulator_.get_network().heal_links();
   }
 
   void start_joining_nodes() {
@@ -204,7 +222,8 @@ class ResizeRun {
                                check_job(key, jobs->at(0), /*was_complete=*/false);
                            });
     }
-    if (JobService* const service = draw_service()) read_jobs(*service, /*max_job_count=*/8);
+    if (simulator_.get_time() < read_resume_time_) return;
+    if (JobService* const service = draw_service()) read_jobs(*service, /*max_job_count=*/16);
     if (JobService* const service = draw_service(); service != nullptr && random_.draw_boolean(0.1))
       list_jobs(*service);
   }
@@ -282,6 +301,7 @@ class ResizeRun {
   std::map<NodeId, MemoryRecordStore> old_disks_;
   std::map<std::pair<NodeId, NodeId>, Duration> link_delays_;
   std::size_t key_count_ = 0;
+  Duration read_resume_time_{};
   std::map<std::string, KnownJob> jobs_;  // By key.
   std::string violation_;
 };

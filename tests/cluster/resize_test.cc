@@ -163,6 +163,38 @@ TEST_F(ResizeTest, ChangeContinuesAfterARebootOfAllNodesInAnyPhase) {
   }
 }
 
+TEST_F(ResizeTest, ChosenConfigurationOutlivesTheOnlyNodeThatHasLearnedIt) {
+  start_cluster(3, 2);
+  simulation::Simulator& simulator = cluster_->simulator;
+  cluster_->get_service(0).advance_resize(0, {{0}, {1}, {2}, {3}}, [](const auto& /*result*/) {});
+  const ConfigurationPointer& known = simulator.get_environment(0).configuration;
+  ASSERT_TRUE(simulator.run_until([&] { return known->get_epoch() == 1; }, 1s));
+  const ConfigurationPointer chosen = known;  // NOLINT(performance-unnecessary-copy-initialization)
+  simulator.power_off_node(0);
+  ASSERT_EQ(simulator.get_environment(1).configuration->get_epoch(), 0);
+
+  const std::vector<ConfiguredNode> other_nodes{{1}, {2}, {4}};
+  ResizeStatus status{configuration_};
+  for (int count = 0; count < 3 && status.configuration->get_epoch() == 0; ++count) {
+    status = get_value(
+        cluster_->call_service<ResizeStatus>(1, &JobService::advance_resize, 0, other_nodes));
+  }
+  EXPECT_EQ(*status.configuration, *chosen);
+}
+
+TEST_F(ResizeTest, FirstClaimOfAnEpochHasAHigherTermThanAllEarlierOnes) {
+  start_cluster(3, 2);
+  const auto read_term = [this] {
+    return cluster_->get_store(0).read_record(JobId{}).value().version.generation;
+  };
+  get_value(cluster_->submit_jobs(0, {{"", "puzzle", "first key", {}}}));
+  ASSERT_TRUE(resize_cluster({0, 3, 4}));
+  cluster_->simulator.run_for(100ms);
+  const std::uint32_t earlier_term = read_term();
+  get_value(cluster_->submit_jobs(0, {{"", "puzzle", "second key", {}}}));
+  EXPECT_GT(read_term(), earlier_term);
+}
+
 TEST_F(ResizeTest, AbsentNewNodesDoNotVoteAndCanBeDropped) {
   start_cluster(3, 4);
   ASSERT_TRUE(resize_cluster(list_id_range(0, 7), ResizePhase::kJoining));

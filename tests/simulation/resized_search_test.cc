@@ -36,7 +36,7 @@ void wait_for_member_count(RunningJob& job, NodeId node_id, std::size_t min_coun
   EXPECT_FALSE(running.has_ended());
 }
 
-void expect_single_expansion(RunningJob& job, NodeId node_id) {
+void verify_result_without_recovery(RunningJob& job, NodeId node_id) {
   const SearchStatistics statistics = job.verify_result(node_id);
   EXPECT_EQ(statistics.recoveries, 0);
   EXPECT_EQ(statistics.positions_expanded, get_large_job_puzzle().result.reachable_positions);
@@ -46,7 +46,7 @@ TEST(ResizedSearchTest, MoveToNewNodesRepeatsNoWork) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     RunningJob job(create_resize_scenario(3, 3, /*worker_count=*/0, seed));
     resize_to_range(job, 0, 3, 6);
-    expect_single_expansion(job, 3);
+    verify_result_without_recovery(job, 3);
   }
 }
 
@@ -57,7 +57,7 @@ TEST(ResizedSearchTest, SearchOfASingleNodeSpreadsToNewNodesAndReturnsToOne) {
   resize_to_range(job, 0, 0, 5);
   wait_for_member_count(job, 0, 5);
   resize_to_range(job, 0, 4, 5);
-  expect_single_expansion(job, 4);
+  verify_result_without_recovery(job, 4);
 }
 
 TEST(ResizedSearchTest, SearchCrossesTheMeshLimitInBothDirections) {
@@ -65,14 +65,14 @@ TEST(ResizedSearchTest, SearchCrossesTheMeshLimitInBothDirections) {
   resize_to_range(job, 0, 2, 40);
   wait_for_member_count(job, 2, 20);
   resize_to_range(job, 2, 35, 40);
-  expect_single_expansion(job, 35);
+  verify_result_without_recovery(job, 35);
 }
 
 TEST(ResizedSearchTest, WorkersFollowAMove) {
   RunningJob job(create_resize_scenario(3, 3, /*worker_count=*/2), /*depth=*/10);
   resize_to_range(job, 0, 3, 6);
   wait_for_member_count(job, 3, 5);
-  expect_single_expansion(job, 3);
+  verify_result_without_recovery(job, 3);
   EXPECT_EQ(job.cluster.get_service(3).get_cluster_status().workers.size(), 2);
 }
 
