@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace neroli {
@@ -15,6 +16,14 @@ class File {
   virtual ~File() = default;
   // Returns the offset of the appended bytes.
   virtual std::uint64_t append_bytes(std::string_view bytes) = 0;
+  // The same for the concatenation of `buffers`. It can save a copy.
+  virtual std::uint64_t append_buffers(std::vector<std::string> buffers) {
+    std::string bytes;
+    for (std::string& buffer : buffers) bytes += std::exchange(buffer, {});
+    return append_bytes(bytes);
+  }
+  // Starts to read the bytes into the system's cache. It does not block, and ignores errors.
+  virtual void prefetch_bytes(std::uint64_t /*offset*/, std::size_t /*size*/) const {}
   // Throws CorruptDataError if the file ends before offset + size.
   [[nodiscard]] virtual std::string read_bytes(std::uint64_t offset, std::size_t size) const = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;

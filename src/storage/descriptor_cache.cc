@@ -7,15 +7,10 @@ namespace neroli {
 
 std::shared_ptr<const FileDescriptor> DescriptorCache::get_descriptor(
     const void* key, const std::function<std::shared_ptr<const FileDescriptor>()>& open_file) {
-  Entry evicted_entry;
-  std::unique_lock lock(mutex_);
-  if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
-    std::rotate(entries_.begin(), entry, entry + 1);
-    return entries_.front().descriptor;
-  }
-  lock.unlock();
+  if (auto descriptor = find_descriptor(key)) return descriptor;
   std::shared_ptr<const FileDescriptor> descriptor = open_file();
-  lock.lock();
+  Entry evicted_entry;
+  const std::scoped_lock lock(mutex_);
   entries_.insert(entries_.begin(), {key, descriptor});
   if (entries_.size() > max_descriptor_count_) {
     evicted_entry = std::move(entries_.back());
@@ -24,13 +19,21 @@ std::shared_ptr<const FileDescriptor> DescriptorCache::get_descriptor(
   return descriptor;
 }
 
-void DescriptorCache::close_descriptor(const void* key) {
-  Entry closed_entry;
+std::shared_ptr<const FileDescriptor> DescriptorCache::find_descriptor(const void* key) {
   const std::scoped_lock lock(mutex_);
-  if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
-    closed_entry = std::move(*entry);
-    entries_.erase(entry);
-  }
+  const auto entry = std::ranges::find(entries_, key, &Entry::key);
+  if (entry == entries_.end()) return nullptr;
+  std::rotate(entries_.begin(), entry, entry + 1);
+  return entries_.front().descriptor;
+}
+
+std::shared_ptr<const FileDescriptor> DescriptorCache::take_descriptor(const void* key) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = std::ranges::find(entries_, key, &Entry::key);
+  if (entry == entries_.end()) return nullptr;
+  std::shared_ptr<const FileDescriptor> descriptor = std::move(entry->descriptor);
+  entries_.erase(entry);
+  return descriptor;
 }
 
 }  // namespace neroli

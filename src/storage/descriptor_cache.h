@@ -20,7 +20,9 @@ class DescriptorCache {
   // Precondition: no other call with `key` is running.
   std::shared_ptr<const FileDescriptor> get_descriptor(
       const void* key, const std::function<std::shared_ptr<const FileDescriptor>()>& open_file);
-  void close_descriptor(const void* key);
+  // Both return null unless `key` is cached.
+  std::shared_ptr<const FileDescriptor> find_descriptor(const void* key);
+  std::shared_ptr<const FileDescriptor> take_descriptor(const void* key);
 
  private:
   struct Entry {

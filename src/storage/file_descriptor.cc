@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -21,6 +22,12 @@ class TransientFileError : public StorageError {
 };
 
 bool is_process_durable = true;
+
+[[noreturn]] void throw_truncation_error(const std::filesystem::path& path, std::uint64_t offset,
+                                         std::size_t size) {
+  throw CorruptDataError(
+      fmt::format("{} ends before offset={} + size={}", path.string(), offset, size));
+}
 
 void sync_parent_directory(const std::filesystem::path& path) {
   if (!is_process_durable) return;
@@ -64,21 +71,27 @@ void FileDescriptor::write_bytes(std::uint64_t offset, std::string_view bytes) c
 std::string FileDescriptor::read_bytes(std::uint64_t offset, std::size_t size) const {
   // The range can come from a corrupt file, so it is checked before memory is allocated.
   const std::uint64_t file_size = get_size();
-  std::string bytes(offset <= file_size && size <= file_size - offset ? size : 0, '\0');
-  std::size_t filled_size = 0;
-  while (filled_size < bytes.size()) {
-    const ssize_t read_size =
-        TEMP_FAILURE_RETRY(::pread(descriptor_.get(), bytes.data() + filled_size,
-                                   size - filled_size, static_cast<off_t>(offset + filled_size)));
-    if (read_size < 0) throw_storage_error("read", path_, errno);
-    if (read_size == 0) break;
-    filled_size += static_cast<std::size_t>(read_size);
-  }
-  if (filled_size < size) {
-    throw CorruptDataError(
-        fmt::format("{} ends before offset={} + size={}", path_.string(), offset, size));
-  }
+  if (offset > file_size || size > file_size - offset) throw_truncation_error(path_, offset, size);
+  std::string bytes(size, '\0');
+  read_into_buffer(offset, bytes);
   return bytes;
+}
+
+void FileDescriptor::read_into_buffer(std::uint64_t offset, std::span<char> buffer) const {
+  while (!buffer.empty()) {
+    const ssize_t read_size = TEMP_FAILURE_RETRY(
+        ::pread(descriptor_.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
+    if (read_size < 0) throw_storage_error("read", path_, errno);
+    if (read_size == 0) throw_truncation_error(path_, offset, buffer.size());
+    buffer = buffer.subspan(static_cast<std::size_t>(read_size));
+    offset += static_cast<std::uint64_t>(read_size);
+  }
+}
+
+bool FileDescriptor::try_read_cached_bytes(std::uint64_t offset, std::span<char> buffer) const {
+  const iovec vector{buffer.data(), buffer.size()};
+  return ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+         std::ssize(buffer);
 }
 
 std::uint64_t FileDescriptor::get_size() const {
@@ -101,6 +114,15 @@ void FileDescriptor::sync_volume() const {
 
 void FileDescriptor::release_cache() const {
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+void FileDescriptor::disable_readahead() const {
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
+}
+
+void FileDescriptor::prefetch_bytes(std::uint64_t offset, std::size_t size) const {
+  ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
 }
 
 bool FileDescriptor::try_lock() const {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,14 +23,20 @@ class FileDescriptor {
   void write_bytes(std::uint64_t offset, std::string_view bytes) const;
   // Throws CorruptDataError if the file ends before offset + size.
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const;
+  // The same for the size of `buffer`.
+  void read_into_buffer(std::uint64_t offset, std::span<char> buffer) const;
+  // Fills `buffer` without waiting for the disk, or returns false.
+  [[nodiscard]] bool try_read_cached_bytes(std::uint64_t offset, std::span<char> buffer) const;
   [[nodiscard]] std::uint64_t get_size() const;
   // Returns a path in /proc that reaches the file even after its deletion.
   [[nodiscard]] std::filesystem::path get_descriptor_path() const;
   void sync_file() const;
   // Commits the whole file system that holds the file.
   void sync_volume() const;
-  // Only speed depends on it, so it ignores errors.
+  // Only speed depends on these, so they ignore errors.
   void release_cache() const;
+  void disable_readahead() const;
+  void prefetch_bytes(std::uint64_t offset, std::size_t size) const;
   // Takes an exclusive lock that ends with this object or the process. Returns false if it is held.
   [[nodiscard]] bool try_lock() const;
 

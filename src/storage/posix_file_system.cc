@@ -7,17 +7,21 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <map>
 #include <mutex>
-#include <set>
+#include <span>
 #include <tuple>
+#include <type_traits>
+#include <utility>
 
 #include "base/errors.h"
 #include "storage/descriptor_cache.h"
 #include "storage/file_descriptor.h"
-#include "storage/file_remover.h"
+#include "storage/io_threads.h"
 
 namespace neroli {
 namespace {
@@ -26,6 +30,9 @@ namespace {
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr char kRemovedNameSeparator = '=';  // In such a name, it precedes the previous one.
 constexpr std::size_t kMaxDescriptorCount = 64;
+constexpr std::size_t kMaxIoThreadCount = 64;
+constexpr std::size_t kPrefetchThreadCount = 2;
+constexpr std::size_t kMaxPrefetchCount = 4096;
 constexpr std::uint64_t kMaxDefaultFreeBytes = std::uint64_t{256} << 20;
 
 // Returns 0 after an error.
@@ -42,13 +49,14 @@ class OperationTracker {
    public:
     explicit Scope(OperationTracker& tracker) : tracker_(tracker) {
       const std::lock_guard lock(tracker_.mutex_);
-      id_ = *tracker_.ids_.insert(++tracker_.last_id_).first;
+      id_ = ++tracker_.last_id_;
+      tracker_.start_times_.emplace(id_, std::chrono::steady_clock::now());
     }
     Scope(const Scope&) = delete;
     Scope& operator=(const Scope&) = delete;
     ~Scope() {
       const std::lock_guard lock(tracker_.mutex_);
-      tracker_.ids_.erase(id_);
+      tracker_.start_times_.erase(id_);
     }
 
    private:
@@ -58,38 +66,44 @@ class OperationTracker {
 
   [[nodiscard]] std::uint64_t get_oldest_id() {
     const std::lock_guard lock(mutex_);
-    return ids_.empty() ? 0 : *ids_.begin();
+    return start_times_.empty() ? 0 : start_times_.begin()->first;
+  }
+
+  [[nodiscard]] bool has_operation_older_than(std::chrono::milliseconds age) {
+    const std::lock_guard lock(mutex_);
+    return !start_times_.empty() &&
+           std::chrono::steady_clock::now() - start_times_.begin()->second >= age;
   }
 
  private:
   std::mutex mutex_;
-  std::set<std::uint64_t> ids_;
+  std::map<std::uint64_t, std::chrono::steady_clock::time_point> start_times_;  // By ID.
   std::uint64_t last_id_ = 0;
 };
 
 // One file's part of the used bytes of its directory. Thread-safe.
 class SpaceCharge {
  public:
-  SpaceCharge(std::atomic<std::uint64_t>& used_bytes, std::uint64_t byte_count)
-      : used_bytes_(used_bytes), byte_count_(byte_count) {
-    used_bytes_ += byte_count;
+  SpaceCharge(std::shared_ptr<std::atomic<std::uint64_t>> used_bytes, std::uint64_t byte_count)
+      : used_bytes_(std::move(used_bytes)), byte_count_(byte_count) {
+    *used_bytes_ += byte_count;
   }
   SpaceCharge(const SpaceCharge&) = delete;
   SpaceCharge& operator=(const SpaceCharge&) = delete;
-  ~SpaceCharge() { used_bytes_ -= byte_count_; }
+  ~SpaceCharge() { *used_bytes_ -= byte_count_; }
 
   // Returns false, and adds nothing, if the used bytes would exceed `max_used_bytes`.
   [[nodiscard]] bool try_add_bytes(std::uint64_t byte_count, std::uint64_t max_used_bytes) {
-    std::uint64_t used_bytes = used_bytes_;
+    std::uint64_t used_bytes = *used_bytes_;
     do {
       if (used_bytes + byte_count > max_used_bytes) return false;
-    } while (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes + byte_count));
+    } while (!used_bytes_->compare_exchange_weak(used_bytes, used_bytes + byte_count));
     byte_count_ += byte_count;
     return true;
   }
 
  private:
-  std::atomic<std::uint64_t>& used_bytes_;
+  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
   std::atomic<std::uint64_t> byte_count_;
 };
 
@@ -99,6 +113,20 @@ struct Volume {
       : directory(directory),
         options(std::move(options)),
         is_in_memory(is_memory_backed(directory)) {}
+
+  // Returns the result of `work`. In a FileWaitScope, another thread runs it, and can outlive the
+  // call.
+  template <typename Work>
+  std::invoke_result_t<Work> run_operation(Work work) {
+    const FileWaitScope* const scope = FileWaitScope::find_current_scope();
+    if (scope == nullptr) return work();
+    if (const auto timeout = scope->get_timeout();
+        timeout && operations.has_operation_older_than(*timeout))
+      throw StorageError(fmt::format("{} does not respond", directory.string()));
+    const auto result = std::make_shared<std::invoke_result_t<Work>>();
+    io_threads.run_work([result, work = std::move(work)]() mutable { *result = work(); }, *scope);
+    return std::move(*result);
+  }
 
   [[nodiscard]] std::uint64_t get_max_bytes() const {
     return std::min(options.max_bytes.value_or(UINT64_MAX), DiskUsage::kMaxCapacityBytes);
@@ -119,13 +147,13 @@ struct Volume {
       byte_count =
           std::min(byte_count, space.available - std::min(space.available, min_free_bytes));
     }
-    capacity_bytes = std::min(used_bytes + std::min(byte_count, get_max_bytes()), get_max_bytes());
+    capacity_bytes = std::min(*used_bytes + std::min(byte_count, get_max_bytes()), get_max_bytes());
     return byte_count;
   }
 
   [[nodiscard]] std::uint64_t get_free_bytes() {
     const std::uint64_t max_bytes = get_max_bytes();
-    return std::min(measure_available_bytes(), max_bytes - std::min(max_bytes, used_bytes.load()));
+    return std::min(measure_available_bytes(), max_bytes - std::min(max_bytes, used_bytes->load()));
   }
 
   // Adds `byte_count` to `charge`, or throws DiskFullError.
@@ -145,7 +173,7 @@ struct Volume {
 
   void wait_for_removals() {
     const OperationTracker::Scope operation(operations);
-    remover.wait_until_idle();
+    removal_thread.wait_until_idle();
     // btrfs reports the space of an unlinked file only after its next commit, up to 30 s later.
     if (get_file_system_type(directory) == BTRFS_SUPER_MAGIC)
       FileDescriptor(directory, O_RDONLY | O_DIRECTORY).sync_volume();
@@ -154,16 +182,20 @@ struct Volume {
   std::filesystem::path directory;
   PosixFileSystemOptions options;
   bool is_in_memory;
-  std::atomic<std::uint64_t> used_bytes = 0;  // Includes the bytes of failed appends.
+  // Includes the bytes of failed appends. A removal that hangs can outlive the volume.
+  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes =
+      std::make_shared<std::atomic<std::uint64_t>>(0);
   std::atomic<std::uint64_t> capacity_bytes = 0;
   std::atomic<std::uint64_t> read_bytes = 0;
   std::atomic<std::uint64_t> written_bytes = 0;
   OperationTracker operations;
   DescriptorCache descriptors{kMaxDescriptorCount};
-  FileRemover remover;
+  IoThreads removal_thread{1};  // Unlinking takes about 0.1 s per gigabyte.
+  IoThreads prefetch_threads{kPrefetchThreadCount};
+  IoThreads io_threads{kMaxIoThreadCount};
 };
 
-class PosixFile final : public File {
+class PosixFile final : public File, public std::enable_shared_from_this<PosixFile> {
  public:
   PosixFile(std::shared_ptr<Volume> volume, std::string name, int flags,
             std::shared_ptr<SpaceCharge> charge)
@@ -176,28 +208,58 @@ class PosixFile final : public File {
   PosixFile& operator=(const PosixFile&) = delete;
 
   ~PosixFile() override {
-    volume_->descriptors.close_descriptor(this);
-    if (name_.starts_with(kTemporaryPrefix))
-      volume_->remover.remove_file(volume_->directory / name_, std::move(charge_));
+    std::shared_ptr<const FileDescriptor> descriptor = volume_->descriptors.take_descriptor(this);
+    if (!name_.starts_with(kTemporaryPrefix)) return;
+    volume_->removal_thread.post_work([path = volume_->directory / name_,
+                                       charge = std::move(charge_),
+                                       descriptor = std::move(descriptor)]() mutable {
+      descriptor = nullptr;
+      ::unlink(path.c_str());
+    });
   }
 
   std::uint64_t append_bytes(std::string_view bytes) override {
-    volume_->reserve_space(*charge_, bytes.size());
-    const OperationTracker::Scope operation(volume_->operations);
-    const std::lock_guard lock(append_mutex_);
-    const std::uint64_t offset = size_;
-    get_descriptor()->write_bytes(offset, bytes);
-    size_ = offset + bytes.size();
-    volume_->written_bytes += bytes.size();
-    reservation_.set_byte_count(get_memory_size());
-    return offset;
+    if (FileWaitScope::find_current_scope() == nullptr) return write_buffers(std::array{bytes});
+    return append_buffers(std::vector<std::string>(1, std::string(bytes)));
+  }
+
+  std::uint64_t append_buffers(std::vector<std::string> buffers) override {
+    return volume_->run_operation([self = shared_from_this(), buffers = std::move(buffers)] {
+      return self->write_buffers(buffers);
+    });
+  }
+
+  void prefetch_bytes(std::uint64_t offset, std::size_t size) const override {
+    if (volume_->prefetch_threads.count_unfinished_work() >= kMaxPrefetchCount) return;
+    volume_->prefetch_threads.post_work([weak_self = weak_from_this(), offset, size] {
+      try {
+        if (const auto self = weak_self.lock())
+          self->get_descriptor()->prefetch_bytes(offset, size);
+      } catch (const std::runtime_error&) {
+        return;  // The read reports it.
+      }
+    });
   }
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
-    const OperationTracker::Scope operation(volume_->operations);
-    std::string bytes = get_descriptor()->read_bytes(offset, size);
+    // The range can come from a corrupt file, so it is checked before memory is allocated.
+    if (offset > size_ || size > size_ - offset) {
+      throw CorruptDataError(
+          fmt::format("a position file of size={} ends before offset={} + size={}", size_.load(),
+                      offset, size));
+    }
     volume_->read_bytes += size;
-    return bytes;
+    std::string bytes(size, '\0');
+    if (FileWaitScope::find_current_scope() != nullptr) {
+      const auto descriptor = volume_->descriptors.find_descriptor(this);
+      if (descriptor && descriptor->try_read_cached_bytes(offset, bytes)) return bytes;
+    }
+    return volume_->run_operation(
+        [self = shared_from_this(), offset, bytes = std::move(bytes)]() mutable {
+          const OperationTracker::Scope operation(self->volume_->operations);
+          self->get_descriptor()->read_into_buffer(offset, bytes);
+          return std::move(bytes);
+        });
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
@@ -215,6 +277,24 @@ class PosixFile final : public File {
   }
 
  private:
+  template <typename Buffers>
+  std::uint64_t write_buffers(const Buffers& buffers) {
+    std::uint64_t byte_count = 0;
+    for (const std::string_view bytes : buffers) byte_count += bytes.size();
+    volume_->reserve_space(*charge_, byte_count);
+    const OperationTracker::Scope operation(volume_->operations);
+    const std::lock_guard lock(append_mutex_);
+    const std::shared_ptr<const FileDescriptor> descriptor = get_descriptor();
+    const std::uint64_t offset = size_;
+    std::uint64_t end = offset;
+    for (const std::string_view bytes : buffers)
+      descriptor->write_bytes(std::exchange(end, end + bytes.size()), bytes);
+    size_ = end;
+    volume_->written_bytes += byte_count;
+    reservation_.set_byte_count(get_memory_size());
+    return offset;
+  }
+
   // `first_flags` are those of the first open(2). The absence of a file after that is lost data.
   std::shared_ptr<const FileDescriptor> get_descriptor(
       std::optional<int> first_flags = std::nullopt) const {
@@ -230,7 +310,10 @@ class PosixFile final : public File {
         restore_private_directory(volume_->directory.parent_path());
         restore_private_directory(volume_->directory);
       }
-      return std::make_shared<const FileDescriptor>(path, first_flags.value_or(O_RDWR));
+      auto descriptor = std::make_shared<const FileDescriptor>(path, first_flags.value_or(O_RDWR));
+      // Their readers prefetch exactly what they need.
+      if (name_.starts_with(kTemporaryPrefix)) descriptor->disable_readahead();
+      return descriptor;
     });
   }
 
@@ -269,8 +352,10 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::shared_ptr<File> create_temporary_file() override {
-    return std::make_shared<PosixFile>(volume_, create_temporary_name(), O_RDWR | O_CREAT | O_EXCL,
-                                       create_charge(0));
+    return volume_->run_operation([volume = volume_, name = create_temporary_name()] {
+      return std::make_shared<PosixFile>(volume, name, O_RDWR | O_CREAT | O_EXCL,
+                                         std::make_shared<SpaceCharge>(volume->used_bytes, 0));
+    });
   }
 
   std::shared_ptr<File> open_file(const std::string& name) override {
@@ -308,9 +393,11 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
-  std::uint64_t get_free_bytes() override { return volume_->get_free_bytes(); }
+  std::uint64_t get_free_bytes() override {
+    return volume_->run_operation([volume = volume_] { return volume->get_free_bytes(); });
+  }
   [[nodiscard]] DiskUsage get_usage() const override {
-    return {volume_->used_bytes, volume_->capacity_bytes, volume_->read_bytes,
+    return {*volume_->used_bytes, volume_->capacity_bytes, volume_->read_bytes,
             volume_->written_bytes};
   }
   [[nodiscard]] std::uint64_t get_oldest_operation_id() const override {

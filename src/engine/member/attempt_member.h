@@ -173,6 +173,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   bool acquire_tables();
   void release_claim();
   void free_input();
+  void add_compaction_tasks();
   void start_tasks();
   void record_step_task(const StepTask& task, const TaskResult& result);
   std::optional<RoundTask> take_lookahead_task();

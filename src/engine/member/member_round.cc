@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/member/attempt_member.h"
 #include "engine/replay/evacuation.h"
+#include "runtime/file_wait.h"
 
 namespace neroli {
 
@@ -46,6 +47,7 @@ void AttemptMember::advance_round() {
   free_input();
   if (interrupts_steps_ && table_ && !std::exchange(round_->is_interrupted, true))
     table_->interrupt_step(round_->plan, round_->started_task_count);
+  add_compaction_tasks();
   start_tasks();
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
     send_report();
@@ -119,6 +121,17 @@ void AttemptMember::free_input() {
                            state.resumed_step() + (do_failures_recur ? 1 : 0));
 }
 
+// They precede the other tasks, which would spill their batch.
+void AttemptMember::add_compaction_tasks() {
+  RunList* const candidates = get_table()->find_next_candidates();
+  if (phase_ != Phase::kExecuting || candidates == nullptr) return;
+  std::vector<RoundTask>& tasks = round_->plan.tasks;
+  std::vector<RoundTask> added_tasks = round_->plan.compaction.plan_tasks(
+      *candidates, node_, /*is_last=*/round_->finished_task_count == tasks.size());
+  tasks.insert(tasks.begin() + static_cast<std::ptrdiff_t>(round_->started_task_count),
+               std::move_iterator(added_tasks.begin()), std::move_iterator(added_tasks.end()));
+}
+
 void AttemptMember::start_tasks() {
   // A few queued tasks keep the threads busy while this thread handles a completion.
   const std::size_t thread_count = node_.memory.thread_count;
@@ -183,7 +196,9 @@ void AttemptMember::submit_work(
   const auto failure = std::make_shared<std::optional<wire::Failure>>();
   // The thread drops what `work` holds, which can be the last reference to a puzzle's tables.
   auto run_work = [failure, work = std::move(work), node_id = node_.node_id,
+                   stop_token = context_->stopper.get_token(),
                    wait_time = counters_.thread_wait_time, &clock]() mutable {
+    const FileWaitScope scope(stop_token);
     wait_time->record_start(clock.get_time());
     *failure = capture_failure(node_id, std::exchange(work, nullptr));
     wait_time->record_end(clock.get_time());
@@ -259,8 +274,8 @@ void AttemptMember::receive_routed_run(const RoutedRunTrailer& trailer, std::str
     return;
   }
   const std::size_t size = content.size();
-  const std::shared_ptr<StoredRun> stored =
-      node_.run_store->add_run(parse_run(content), context_->run_bytes);
+  const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(
+      parse_run(content), context_->run_bytes, get_run_kind(kRunRoles[trailer.role], trailer.tag));
   if (trailer.tag >= kFirstCopyTag) {
     round_->log->get_received_copy(trailer.tag).content.runs[trailer.role].push_back(stored);
   } else {

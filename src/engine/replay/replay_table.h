@@ -45,6 +45,9 @@ class ReplayTable final : public RoundTable {
   RoundPlan plan_round() override;
   void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
+  RunList* find_next_candidates() override {
+    return phase_ == Phase::kReplay ? step_table_->find_next_candidates() : nullptr;
+  }
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
   void end_round(const wire::RoundSummary& summary) override;
 

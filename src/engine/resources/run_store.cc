@@ -6,22 +6,17 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <iterator>
 #include <utility>
 
 #include "base/bytes.h"
-#include "base/crc32c.h"
 #include "base/errors.h"
 #include "base/probe.h"
-#include "engine/resources/read_error.h"
+#include "runtime/file_wait.h"
 #include "search/runs/payload_pool.h"
-#include "search/runs/run_writer.h"
 
 namespace neroli {
 namespace {
-
-constexpr std::size_t kPageSize = 4096;
-// A spill file's space is freed with its last run, so a file holds runs of about the same age.
-constexpr std::uint64_t kMaxSpillFileSize = std::uint64_t{32} << 20;
 
 // An attempt is small while its runs have at most this size, and this share of Limits::spill_bytes.
 constexpr std::uint64_t kMaxSmallAttemptBytes = std::uint64_t{4} << 20;
@@ -62,11 +57,23 @@ struct RunLedger {
     reservation.set_byte_count(used_bytes + (used_bytes / 8));
   }
 
+  // The newest is first.
+  std::list<std::weak_ptr<StoredRun>>& get_resident_runs(RunKind kind) {
+    return kind == RunKind::kScattered ? scattered_runs : other_runs;
+  }
+
+  // Precondition: `mutex` is held.
+  auto add_resident_run(const std::shared_ptr<StoredRun>& run) {
+    auto& runs = get_resident_runs(run->get_kind());
+    return runs.emplace(runs.begin(), run);
+  }
+
   std::mutex mutex;  // Guards every write.
   MemoryReservation reservation;
   std::atomic<std::uint64_t> used_bytes = 0;
-  std::atomic<std::uint64_t> index_bytes = 0;          // The part that spilled runs use.
-  std::list<std::weak_ptr<StoredRun>> resident_runs;   // The newest is first.
+  std::atomic<std::uint64_t> index_bytes = 0;  // The part that spilled runs use.
+  std::list<std::weak_ptr<StoredRun>> scattered_runs;
+  std::list<std::weak_ptr<StoredRun>> other_runs;
   std::atomic<std::uint64_t> verified_read_count = 0;  // Incremented without `mutex`.
   PayloadPool payload_pool;
 };
@@ -86,35 +93,8 @@ std::shared_ptr<const Run> share_run(Run run, std::shared_ptr<RunLedger> ledger)
 
 // The bytes of a run in a spill file: its payload, then its chunks if the index is spilled too.
 struct StoredRun::SpillLocation {
-  std::shared_ptr<File> file;
-  std::uint64_t offset = 0;
-  std::size_t size = 0;
+  SpillExtent extent;
   std::size_t chunk_count = 0;  // 0 unless the index is spilled.
-  std::vector<std::uint32_t> page_checksums;
-
-  [[nodiscard]] std::uint64_t get_resident_size() const {
-    return page_checksums.capacity() * sizeof(std::uint32_t);
-  }
-
-  // Returns the bytes from `first` to before `last`, after verifying their whole pages.
-  [[nodiscard]] std::string read_bytes(std::size_t first, std::size_t last) const {
-    const std::size_t begin = first - first % kPageSize;
-    const std::size_t end = std::min(size, (last + kPageSize - 1) / kPageSize * kPageSize);
-    std::string pages =
-        read_position_file(*file, offset + begin, end - begin, /*is_adopted=*/false);
-    for (std::size_t start = begin; start < end; start += kPageSize) {
-      const std::string_view page = std::string_view(pages).substr(start - begin, kPageSize);
-      if (compute_crc32c(page) != page_checksums[start / kPageSize]) {
-        record_probe("engine.corrupt_spill_page");
-        throw DamagedFileError(fmt::format("spill page at offset={} is corrupt", offset + start));
-      }
-    }
-    // A task can hold thousands of slices that are much smaller than a page.
-    pages.resize(last - begin);
-    pages.erase(0, first - begin);
-    if (2 * pages.size() < pages.capacity()) pages.shrink_to_fit();
-    return pages;
-  }
 
   // Reads the chunks of `entry_count` entries of the sparse index, from `first_entry` on.
   [[nodiscard]] std::vector<Chunk> read_chunks(std::size_t first_entry,
@@ -122,18 +102,19 @@ struct StoredRun::SpillLocation {
     const std::size_t first_chunk = first_entry * kChunksPerSparseEntry;
     std::vector<Chunk> chunks(
         std::min(entry_count * kChunksPerSparseEntry, chunk_count - first_chunk));
-    const std::size_t begin = size - (chunk_count - first_chunk) * sizeof(Chunk);
+    const std::size_t begin = extent.get_size() - (chunk_count - first_chunk) * sizeof(Chunk);
     const std::size_t byte_count = chunks.size() * sizeof(Chunk);
-    std::memcpy(chunks.data(), read_bytes(begin, begin + byte_count).data(), byte_count);
+    std::memcpy(chunks.data(), extent.read_bytes(begin, begin + byte_count).data(), byte_count);
     return chunks;
   }
 };
 
-StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger,
+StoredRun::StoredRun(Run run, RunKind kind, std::shared_ptr<RunLedger> ledger,
                      std::shared_ptr<AttemptByteCounter> attempt_bytes)
     : digest_(run.digest),
       byte_count_(run.get_byte_count()),
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
+      kind_(kind),
       ledger_(std::move(ledger)),
       attempt_bytes_(std::move(attempt_bytes)),
       run_(share_run(std::move(run), ledger_)) {
@@ -142,12 +123,11 @@ StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger,
 
 StoredRun::~StoredRun() {
   if (attempt_bytes_) *attempt_bytes_ -= byte_count_;
-  const std::uint64_t byte_count =
-      get_resident_size(*run_) + (spill_ ? spill_->get_resident_size() : 0);
+  const std::uint64_t byte_count = get_resident_size(*run_);
   const std::scoped_lock lock(ledger_->mutex);
   ledger_->replace_bytes(byte_count, 0);
   if (spill_) ledger_->index_bytes -= byte_count;
-  if (resident_entry_) ledger_->resident_runs.erase(*resident_entry_);
+  if (resident_entry_) ledger_->get_resident_runs(kind_).erase(*resident_entry_);
 }
 
 std::shared_ptr<const Run> StoredRun::get_index() const {
@@ -163,6 +143,13 @@ bool StoredRun::is_spilled() const {
 bool StoredRun::is_index_spilled() const {
   const std::scoped_lock lock(mutex_);
   return spill_ && spill_->chunk_count > 0;
+}
+
+void StoredRun::prefetch_run() const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const SpillLocation> spill = spill_;
+  lock.unlock();
+  if (spill && !is_prefetched_.exchange(true)) spill->extent.prefetch_bytes();
 }
 
 std::shared_ptr<const Run> StoredRun::load_run() const {
@@ -190,7 +177,7 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   const std::size_t begin = overlap.front().payload_offset;
   const std::size_t end = std::size_t{overlap.back().payload_offset} + overlap.back().payload_size;
   if (spill) {
-    loaded.payload = std::make_shared<std::string>(spill->read_bytes(begin, end));
+    loaded.payload = std::make_shared<std::string>(spill->extent.read_bytes(begin, end));
     loaded.slice = {overlap, *loaded.payload};
     ++ledger_->verified_read_count;
   } else {
@@ -200,26 +187,29 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
 }
 
 RunStore::RunStore(FileSystem& file_system, MemoryAccountant accountant, Limits limits)
-    : file_system_(file_system),
-      accountant_(std::move(accountant)),
+    : accountant_(std::move(accountant)),
       limits_(limits),
-      ledger_(std::make_shared<RunLedger>()) {
+      ledger_(std::make_shared<RunLedger>()),
+      depth_files_(file_system),
+      candidate_files_(file_system) {
   ledger_->reservation = accountant_.charge_bytes(0);
   evictor_ = accountant_.add_evictor([this](std::uint64_t byte_count) { evict_runs(byte_count); });
 }
 
 std::shared_ptr<StoredRun> RunStore::add_run(Run run,
-                                             std::shared_ptr<AttemptByteCounter> attempt_bytes) {
+                                             std::shared_ptr<AttemptByteCounter> attempt_bytes,
+                                             RunKind kind) {
   const std::uint64_t byte_count = get_resident_size(run);
   if (ledger_->used_bytes + byte_count > limits_.max_bytes) {
     throw StorageError(fmt::format(
         "the unspilled positions need more than the {} MiB that --memory leaves for them",
         limits_.max_bytes >> 20));
   }
-  auto stored = std::make_shared<StoredRun>(std::move(run), ledger_, std::move(attempt_bytes));
+  auto stored =
+      std::make_shared<StoredRun>(std::move(run), kind, ledger_, std::move(attempt_bytes));
   const std::scoped_lock lock(ledger_->mutex);
   ledger_->replace_bytes(0, byte_count);
-  stored->resident_entry_ = ledger_->resident_runs.emplace(ledger_->resident_runs.begin(), stored);
+  stored->resident_entry_ = ledger_->add_resident_run(stored);
   return stored;
 }
 
@@ -230,8 +220,10 @@ bool RunStore::is_over_limit() const {
          accountant_.get_available_bytes(MemoryClass::kEvictable) == 0;
 }
 
+bool RunStore::has_spilled_runs() const { return ledger_->index_bytes > 0; }
+
 bool RunStore::is_mostly_free() const {
-  return ledger_->index_bytes == 0 &&
+  return !has_spilled_runs() &&
          ledger_->used_bytes < std::min(limits_.spill_bytes / 2,
                                         accountant_.get_available_bytes(MemoryClass::kEvictable));
 }
@@ -278,25 +270,76 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
                     "--memory leaves for it",
                     ledger_->index_bytes >> 20));
   }
-  const std::uint64_t written_bytes = spill_run(run);
+  const std::uint64_t byte_count = run.get_byte_count();
+  RunList runs;
+  const auto claim_own_run = [&] {
+    const std::scoped_lock lock(ledger_->mutex);
+    if (claim_run(run)) runs.push_back(run.shared_from_this());
+  };
+  if (run.kind_ == RunKind::kScattered) {
+    runs = claim_newest_runs(std::max(byte_count, get_batch_bytes()), /*is_eviction=*/false);
+    // Tables can be evicted too.
+    if (runs.empty()) accountant_.restore_headroom(accountant_.get_headroom_bytes() * 5 / 8);
+    if (runs.empty() && is_over_limit()) claim_own_run();
+  } else {
+    claim_own_run();
+    if (byte_count < get_batch_bytes()) {
+      std::ranges::move(claim_newest_runs(get_batch_bytes() - byte_count, /*is_eviction=*/false),
+                        std::back_inserter(runs));
+    }
+  }
+  const std::uint64_t written_bytes = spill_runs(std::move(runs));
   accountant_.restore_headroom();
-  return written_bytes;
+  return written_bytes + unreported_bytes_.exchange(0);
+}
+
+// Each write costs two switches between threads, and holds a copy of its runs.
+std::uint64_t RunStore::get_batch_bytes() const {
+  constexpr std::uint64_t kMaxBatchBytes = std::uint64_t{4} << 20;
+  constexpr std::uint64_t kBatchesPerMemory = 64;
+  return std::clamp<std::uint64_t>(get_capacity_bytes() / kBatchesPerMemory, 1, kMaxBatchBytes);
+}
+
+bool RunStore::claim_run(StoredRun& run) {
+  if (!run.resident_entry_) return false;
+  ledger_->get_resident_runs(run.kind_).erase(*run.resident_entry_);
+  run.resident_entry_.reset();
+  return true;
 }
 
 // The newest runs are read last.
-void RunStore::evict_runs(std::uint64_t byte_count) {
-  const auto find_newest_run = [this]() -> std::shared_ptr<StoredRun> {
-    const std::scoped_lock lock(ledger_->mutex);
-    for (const std::weak_ptr<StoredRun>& entry : ledger_->resident_runs) {
-      if (std::shared_ptr<StoredRun> run = entry.lock()) return run;
+RunList RunStore::claim_newest_runs(std::uint64_t byte_count, bool is_eviction) {
+  RunList runs;
+  RunList skipped_runs;  // A run's destructor takes the mutex.
+  std::uint64_t claimed_bytes = 0;
+  const std::scoped_lock lock(ledger_->mutex);
+  const auto claim_runs = [&](RunKind kind, bool skips_exempt_runs) {
+    auto& entries = ledger_->get_resident_runs(kind);
+    for (auto entry = entries.begin(); entry != entries.end() && claimed_bytes < byte_count;) {
+      std::shared_ptr<StoredRun> run = (entry++)->lock();
+      if (!run) continue;
+      const bool is_claimed = !(skips_exempt_runs && is_exempt_from_spill(*run)) && claim_run(*run);
+      if (is_claimed) claimed_bytes += run->get_byte_count();
+      (is_claimed ? runs : skipped_runs).push_back(std::move(run));
     }
-    return nullptr;
   };
+  for (const bool skips_exempt_runs : {true, false}) {
+    claim_runs(RunKind::kDepth, skips_exempt_runs);
+    if (!is_eviction) break;
+    claim_runs(RunKind::kScattered, skips_exempt_runs);
+  }
+  return runs;
+}
+
+void RunStore::evict_runs(std::uint64_t byte_count) {
+  const FileWaitScope scope(FileWaitScope::kEvictionTimeout);
   try {
-    for (std::uint64_t written_bytes = 0; written_bytes < byte_count;) {
-      const std::shared_ptr<StoredRun> run = find_newest_run();
-      if (!run) return;
-      written_bytes += spill_run(*run);
+    for (std::uint64_t evicted_bytes = 0; evicted_bytes < byte_count;) {
+      RunList runs = claim_newest_runs(get_batch_bytes(), /*is_eviction=*/true);
+      if (runs.empty()) return;
+      const std::uint64_t written_bytes = spill_runs(std::move(runs));
+      evicted_bytes += written_bytes;
+      unreported_bytes_ += written_bytes;
     }
   } catch (const StorageError& error) {
     spdlog::debug("cannot evict runs: {}", error.what());
@@ -305,76 +348,57 @@ void RunStore::evict_runs(std::uint64_t byte_count) {
   }
 }
 
-std::uint64_t RunStore::spill_run(StoredRun& run) {
-  std::list<std::weak_ptr<StoredRun>> claimed_entries;
-  std::unique_lock lock(ledger_->mutex);
-  const auto entry = std::exchange(run.resident_entry_, std::nullopt);
-  if (!entry) return 0;
-  claimed_entries.splice(claimed_entries.end(), ledger_->resident_runs, *entry);
-  lock.unlock();
-  const auto restore_entry = [&] {
-    const std::scoped_lock ledger_lock(ledger_->mutex);
-    ledger_->resident_runs.splice(ledger_->resident_runs.begin(), claimed_entries);
-    run.resident_entry_ = entry;
-  };
+std::uint64_t RunStore::spill_runs(RunList runs) {
+  const auto candidate_runs = std::ranges::stable_partition(
+      runs, [](const auto& run) { return run->kind_ == RunKind::kDepth; });
   try {
-    return write_run(run);
-  } catch (const StorageError&) {
-    restore_entry();
-    throw;
-  } catch (const CorruptDataError&) {
-    restore_entry();
-    // Another program has deleted the spill file, so the next spill needs a new one.
-    const std::scoped_lock file_lock(mutex_);
-    spill_file_.reset();
+    const std::uint64_t byte_count =
+        write_runs({runs.begin(), candidate_runs.begin()}, depth_files_);
+    return byte_count + write_runs(candidate_runs, candidate_files_);
+  } catch (const std::runtime_error&) {
+    const std::scoped_lock lock(ledger_->mutex);
+    for (const auto& run : runs) {
+      if (!run->is_spilled()) run->resident_entry_ = ledger_->add_resident_run(run);
+    }
     throw;
   }
 }
 
-std::uint64_t RunStore::write_run(StoredRun& run) {
-  const std::shared_ptr<const Run> resident = run.get_index();
-  auto spill = std::make_shared<StoredRun::SpillLocation>();
-  std::string_view bytes = resident->payload;
-  std::string bytes_with_index;
-  // Spilling such an index would free nothing, and copy the payload.
-  const bool is_large_record = resident->chunks.size() == 1 && bytes.size() > kRunPayloadSizeLimit;
-  const bool spills_index = !is_large_record && ledger_->index_bytes > limits_.spill_bytes / 8;
-  if (spills_index) {
-    record_probe("engine.spill_index");
-    spill->chunk_count = resident->chunks.size();
-    bytes_with_index = resident->payload;
-    bytes_with_index += view_bytes(std::span(resident->chunks));
-    bytes = bytes_with_index;
+std::uint64_t RunStore::write_runs(std::span<const std::shared_ptr<StoredRun>> runs,
+                                   SpillFiles& files) {
+  if (runs.empty()) return 0;
+  std::vector<std::shared_ptr<const Run>> resident_runs;
+  std::vector<SpillFiles::Parts> contents;
+  for (const auto& run : runs) {
+    const Run& resident = *resident_runs.emplace_back(run->get_index());
+    // Spilling the index of one chunk would free nothing.
+    const bool spills_index =
+        resident.chunks.size() > 1 && ledger_->index_bytes > limits_.spill_bytes / 8;
+    if (spills_index) record_probe("engine.spill_index");
+    contents.push_back({resident.payload, spills_index ? view_bytes(std::span(resident.chunks))
+                                                       : std::string_view()});
   }
-  spill->file = get_spill_file();
-  spill->offset = spill->file->append_bytes(bytes);
-  spill->size = bytes.size();
-  spill->page_checksums.reserve((bytes.size() + kPageSize - 1) / kPageSize);
-  for (std::size_t start = 0; start < bytes.size(); start += kPageSize) {
-    spill->page_checksums.push_back(compute_crc32c(bytes.substr(start, kPageSize)));
+  std::vector<SpillExtent> extents = files.write_extents(contents);
+  std::uint64_t written_bytes = 0;
+  for (std::size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    StoredRun& run = *runs[run_index];
+    const Run& resident = *resident_runs[run_index];
+    const std::size_t spilled_chunk_count = contents[run_index][1].size() / sizeof(Chunk);
+    written_bytes += extents[run_index].get_size();
+    auto spill = std::make_shared<const StoredRun::SpillLocation>(
+        StoredRun::SpillLocation{std::move(extents[run_index]), spilled_chunk_count});
+    auto index = std::make_shared<const Run>(
+        Run{resident.digest,
+            spilled_chunk_count > 0 ? create_sparse_index(resident.chunks) : resident.chunks,
+            {}});
+    const std::uint64_t index_bytes = get_resident_size(*index);
+    const std::scoped_lock lock(ledger_->mutex, run.mutex_);
+    ledger_->replace_bytes(get_resident_size(resident), index_bytes);
+    ledger_->index_bytes += index_bytes;
+    run.run_ = std::move(index);
+    run.spill_ = std::move(spill);
   }
-  auto index = std::make_shared<const Run>(
-      Run{resident->digest,
-          spills_index ? create_sparse_index(resident->chunks) : resident->chunks,
-          {}});
-  const std::uint64_t index_bytes = get_resident_size(*index) + spill->get_resident_size();
-  const std::scoped_lock lock(ledger_->mutex, run.mutex_);
-  ledger_->replace_bytes(get_resident_size(*resident), index_bytes);
-  ledger_->index_bytes += index_bytes;
-  run.run_ = std::move(index);
-  run.spill_ = std::move(spill);
-  return bytes.size();
-}
-
-std::shared_ptr<File> RunStore::get_spill_file() {
-  const std::scoped_lock lock(mutex_);
-  std::shared_ptr<File> file = spill_file_.lock();
-  if (!file || file->get_size() >= kMaxSpillFileSize) {
-    record_probe("engine.spill");
-    file = file_system_.create_temporary_file();
-    spill_file_ = file;
-  }
-  return file;
+  return written_bytes;
 }
 
 }  // namespace neroli

@@ -284,6 +284,8 @@ void MemberTable::plan_step(RoundPlan& plan, RunTable& runs,
                                context_->node.run_store->is_mostly_free();
   std::uint64_t max_load =
       get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1);
+  if (context_->node.run_store->has_spilled_runs())
+    max_load = plan_spilled_task_load(runs, state_, max_load, context_->node.memory);
   // The first step of matrices mostly builds tables, whose cost the load does not predict.
   constexpr std::uint64_t kFirstTasksPerThread = 16;
   const std::size_t thread_count = context_->node.memory.thread_count;

@@ -51,6 +51,9 @@ class MemberTable final : public RoundTable {
   void interrupt_step(RoundPlan& plan, std::size_t first_index);
   void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
+  RunList* find_next_candidates() override {
+    return state_.action() == wire::ROUND_ACTION_STEP ? &runs_[kCandidateRole] : nullptr;
+  }
   // Adds the member's speed and its offers. Single-task rounds omit it.
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
   void end_round(const wire::RoundSummary& summary) override;

@@ -6,6 +6,7 @@
 
 #include "engine/log/log_entry.h"
 #include "engine/resources/speed_estimate.h"
+#include "engine/round/compaction.h"
 #include "engine/round/round_task.h"
 #include "engine/round/step_cut.h"
 
@@ -16,6 +17,7 @@ struct RoundPlan {
   std::vector<RoundTask> tasks;
   bool has_watermarks = false;  // The members can use them for their lookahead.
   std::optional<StepCut> cut;   // Replaces the kept snapshot as the tasks finish.
+  CompactionPlanner compaction;
   // For the log, once the round has ended.
   std::optional<wire::EntryHeader> output_header;
   std::optional<LogEntry> trace_entry;
@@ -45,6 +47,8 @@ class RoundTable {
   virtual RoundPlan plan_round() = 0;
   virtual void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) = 0;
   virtual void add_result(TaskResult& result) = 0;
+  // Returns the candidates of the next round so far, or null unless this round is a step.
+  virtual RunList* find_next_candidates() = 0;
   // The lookahead took `lookahead_time` before the round began.
   virtual void complete_report(Duration busy_time, Duration lookahead_time,
                                SpeedEstimate& speed) = 0;

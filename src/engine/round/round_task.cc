@@ -17,16 +17,19 @@
 namespace neroli {
 namespace {
 
-std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result) {
+std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result,
+                                     RunKind kind = RunKind::kDepth) {
   RunStore& run_store = *input.context->node.run_store;
-  std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run), input.context->run_bytes);
+  std::shared_ptr<StoredRun> stored =
+      run_store.add_run(std::move(run), input.context->run_bytes, kind);
   add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
           run_store.spill_if_over_limit(*stored));
   return stored;
 }
 
 void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult& result) {
-  result.local_runs[role].push_back(store_run(std::move(run), input, result));
+  result.local_runs[role].push_back(
+      store_run(std::move(run), input, result, get_run_kind(role, result.tag)));
 }
 
 bool is_local(const OwnedRun& owned, const RoundInput& input) {
@@ -58,8 +61,11 @@ void drain_runs(std::vector<OwnedRun>& runs, RunRole role, const RoundInput& inp
   MigrationTask deferred_task{role, {}};
   for (OwnedRun& owned : std::exchange(runs, {})) {
     record_written_run(owned.run, role, result);
-    RunList& list = is_local(owned, input) ? result.local_runs[role] : deferred_task.runs;
-    list.push_back(store_run(std::move(owned.run), input, result));
+    if (is_local(owned, input)) {
+      store_local_run(std::move(owned.run), role, input, result);
+    } else {
+      deferred_task.runs.push_back(store_run(std::move(owned.run), input, result));
+    }
   }
   if (deferred_task.runs.empty()) return;
   record_probe("engine.defer_output");
@@ -201,6 +207,17 @@ void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result)
   }
   task.lookahead = {};
   result.admitted_runs = result.local_runs[kPreviousRole];
+}
+
+// A lost or changed key would make the next round's digests differ.
+void run_task(const RoundInput& input, CompactionTask& task, TaskResult& result) {
+  KeyDigest change;
+  std::vector<OwnedRun> runs = compact_candidates(input, std::exchange(task.step, {}), change);
+  add_digest(*result.summary.mutable_written_digests(), kCandidateRole, change);
+  for (OwnedRun& owned : runs) {
+    result.local_runs[kCandidateRole].push_back(
+        store_run(std::move(owned.run), input, result, RunKind::kCompacted));
+  }
 }
 
 void run_task(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
@@ -414,7 +431,8 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
       }
       list_reading_tasks(*run->get_index(), last_prefixes, task_indices);
       if (role == kCandidateRole &&
-          (run->is_index_spilled() || task_indices.size() > max_reader_count)) {
+          ((run->get_kind() == RunKind::kScattered && run->is_index_spilled()) ||
+           task_indices.size() > max_reader_count)) {
         shared_candidates->push_back(run);
         continue;
       }

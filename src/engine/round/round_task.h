@@ -96,6 +96,10 @@ struct RetentionTask {
   RunList runs;
   std::shared_ptr<const PartitionMap> membership;
 };
+// Merges the candidates of its intervals, which the current round has written. See compaction.h.
+struct CompactionTask {
+  StepTask step;
+};
 // Reports the key with the smallest Position of a run in kOlderRole.
 struct SelectionTask {
   std::shared_ptr<StoredRun> run;
@@ -160,8 +164,14 @@ struct PlanTask {
 };
 using RoundTask =
     std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask, CompletionTask,
-                 MigrationTask, RetentionTask, SelectionTask, TransferTask, TableLoadTask,
-                 PreparationTask, SourceTask, BoundTask, PlanTask>;
+                 CompactionTask, MigrationTask, RetentionTask, SelectionTask, TransferTask,
+                 TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
+
+// Returns the kind of a run that a task has written or a member has received.
+inline RunKind get_run_kind(RunRole role, RoutedRunTag tag) {
+  if (role != kCandidateRole) return RunKind::kDepth;
+  return tag == kNextRoundTag ? RunKind::kScattered : RunKind::kCompacted;
+}
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

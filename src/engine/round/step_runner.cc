@@ -22,6 +22,10 @@ class StepLoader {
     step_.stop_token = input.context->stopper.get_token();
     step_.intervals = task.intervals;
     step_.partition_map = input.output_map.get();
+    if (node_.run_store->has_spilled_runs()) {
+      for (const RunList& runs : task.runs) prefetch_runs(runs);
+      prefetch_runs(*task.shared_candidates);
+    }
     for (const auto& run : task.runs[kCandidateRole]) load_candidates(*run);
     for (const auto& run : *task.shared_candidates) load_candidates(*run);
     for (const RunRole role : kStepInputRoles) {
@@ -36,8 +40,20 @@ class StepLoader {
   [[nodiscard]] const KeyDigest& get_duplicate_digest() const { return duplicate_digest_; }
 
  private:
+  // The disk then serves them in parallel, and the next tasks find their slices in the cache.
+  void prefetch_runs(const RunList& runs) const {
+    for (const auto& run : runs) {
+      if (is_overlapping(*run)) run->prefetch_run();
+    }
+  }
+
+  [[nodiscard]] bool is_overlapping(const StoredRun& run) const {
+    return run.get_bounds().first <= bounds_.last && run.get_bounds().last >= bounds_.first;
+  }
+
   // Returns the bytes that the slice adds to the task.
   std::size_t load_slice(const StoredRun& run, std::vector<RunSlice>& slices) {
+    if (!is_overlapping(run)) return 0;
     step_.throw_if_stopped();
     StoredRun::LoadedSlice loaded = run.load_slice(bounds_);
     if (loaded.slice.chunks.empty()) return 0;
@@ -127,6 +143,25 @@ StepOutput run_stoppable_step(const RoundInput& input, StepInput step) {
 }
 
 }  // namespace
+
+std::vector<OwnedRun> compact_candidates(const RoundInput& input, const StepTask& task,
+                                         KeyDigest& digest) {
+  StepLoader loader(input, task);
+  const StepInput& step = loader.get_step();
+  digest -= loader.get_duplicate_digest();
+  if (std::optional<MergedRuns> merged = input.get_representation().merge_candidates(step)) {
+    digest -= merged->input_digest;
+    for (const OwnedRun& owned : merged->runs) digest += owned.run.digest;
+    return std::move(merged->runs);
+  }
+  std::vector<RecordView> records;
+  list_record_views(step.slices[kCandidateRole], step.intervals, records);
+  std::vector<OwnedRun> runs;
+  RecordWriter writer(*input.output_map, runs, &input.context->node.run_store->get_payload_pool());
+  for (const auto& [prefix, payload] : records) writer.append_record(prefix, payload);
+  writer.finish_runs();
+  return runs;
+}
 
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs) {

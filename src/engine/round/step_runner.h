@@ -18,4 +18,9 @@ class PositionLimitError : public std::exception {};
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs);
 
+// Returns the candidates of `task` as runs with ascending prefixes. Subtracts the duplicates that
+// it removes from `digest`. Blocks, and throws like run_step_task.
+std::vector<OwnedRun> compact_candidates(const RoundInput& input, const StepTask& task,
+                                         KeyDigest& digest);
+
 }  // namespace neroli

@@ -66,6 +66,7 @@ class MatrixStepper final : public DepthStepper {
       list_record_views(input.slices[role], input.intervals, records_[role]);
       unread_records[role] = records_[role];
     }
+    cache_.prefetch_tables(records_[kPreviousRole]);
     for (Band band = take_band(unread_records, task); band.index != kMaxPrefix;) {
       if (!band.tables) band.tables = cache_.get_tables(band.index, input.depth, builder_);
       Band next_band = take_band(unread_records, task);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/file_wait.h"
+
 namespace neroli {
 
 namespace {
@@ -63,6 +65,18 @@ std::shared_ptr<const BandTables> TableCache::get_tables(std::uint64_t band, std
   return add_tables(band, builder);
 }
 
+void TableCache::prefetch_tables(std::span<const RecordView> records) {
+  if (file_.is_empty()) return;
+  std::vector<TableFile::Location> locations;
+  KeyWord last_band = kMaxPrefix;
+  for (const RecordView& record : records) {
+    if (std::exchange(last_band, record.prefix) == record.prefix) continue;
+    const auto [lock, entry] = lock_entry(record.prefix);
+    if (!entry.tables && entry.location.size > 0) locations.push_back(entry.location);
+  }
+  file_.prefetch_tables(std::move(locations));
+}
+
 void TableCache::prepare_tables(std::uint64_t band, BandBuilder& builder) {
   if (accountant_.get_available_bytes(MemoryClass::kEvictable) <
       accountant_.get_capacity_bytes() / 2)
@@ -101,6 +115,7 @@ void TableCache::spill_tables(std::uint64_t band, const BandTables& tables) {
 }
 
 void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth) {
+  const FileWaitScope scope(FileWaitScope::kEvictionTimeout);
   std::vector<std::pair<std::uint64_t, BandIndex>> bands_by_depth;
   for (std::size_t page = 0; page < pages_.size(); ++page) {
     const std::scoped_lock lock(get_mutex(page));

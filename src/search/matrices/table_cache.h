@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/memory_accountant.h"
 #include "search/matrices/band_builder.h"
 #include "search/matrices/table_file.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 
@@ -25,6 +27,8 @@ class TableCache {
   // Reads or builds the tables unless they are cached. Throws RepresentationError.
   std::shared_ptr<const BandTables> get_tables(std::uint64_t band, std::uint64_t depth,
                                                BandBuilder& builder);
+  // Starts to read the spilled tables of the bands that have `records`.
+  void prefetch_tables(std::span<const RecordView> records);
   // Returns nullptr unless the tables are cached.
   std::shared_ptr<const BandTables> find_tables(std::uint64_t band, std::uint64_t depth);
   // The same, without counting as a visit.

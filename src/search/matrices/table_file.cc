@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -11,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/errors.h"
 
 namespace neroli {
 
@@ -94,10 +96,25 @@ TableFile::Location TableFile::write_tables(const BandTables& tables) {
     if (size_.fetch_add(bytes.size()) + bytes.size() > max_size_) return {};
     return {file.append_bytes(bytes), static_cast<std::uint32_t>(bytes.size()),
             compute_crc32c(bytes)};
-  } catch (const std::runtime_error& error) {
-    spdlog::debug("cannot spill tables: {}", error.what());
+  } catch (const DiskFullError&) {
     max_size_ = 0;
     return {};
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot spill tables: {}", error.what());
+    return {};
+  }
+}
+
+void TableFile::prefetch_tables(std::vector<Location> locations) {
+  // Reading a gap of this size takes less time than another request.
+  constexpr std::uint64_t kMaxGapBytes = 16 << 10;
+  std::ranges::sort(locations, {}, &Location::offset);
+  for (auto location = locations.begin(); location != locations.end();) {
+    const std::uint64_t begin = location->offset;
+    std::uint64_t end = begin;
+    for (; location != locations.end() && location->offset <= end + kMaxGapBytes; ++location)
+      end = location->offset + location->size;
+    get_file().prefetch_bytes(begin, end - begin);
   }
 }
 
@@ -110,6 +127,8 @@ std::optional<BandTables> TableFile::read_tables(Location location, WordPool& po
     std::string_view unread_bytes = bytes;
     visit_members(tables, TableDecoder{unread_bytes, pool});
     return tables;
+  } catch (const TaskStoppedError&) {
+    throw;
   } catch (const std::runtime_error& error) {
     spdlog::debug("cannot read spilled tables: {}", error.what());
     return std::nullopt;

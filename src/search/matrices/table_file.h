@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "runtime/file_system.h"
 #include "search/matrices/band_tables.h"
@@ -27,7 +28,10 @@ class TableFile {
 
   // Returns an empty location after any failed write, or when the file has its share of the disk.
   Location write_tables(const BandTables& tables);
-  // Returns std::nullopt if `location` is empty or unreadable.
+  [[nodiscard]] bool is_empty() const { return size_ == 0; }
+  // Starts to read the tables into the system's cache. Precondition: no location is empty.
+  void prefetch_tables(std::vector<Location> locations);
+  // Returns std::nullopt if `location` is empty or unreadable. Throws TaskStoppedError.
   std::optional<BandTables> read_tables(Location location, WordPool& pool);
 
  private:
