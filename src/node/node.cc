@@ -4,6 +4,11 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
+#include <condition_variable>
+#include <cstdlib>
+#include <mutex>
+#include <system_error>
+#include <thread>
 
 #include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
@@ -23,6 +28,7 @@ constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
 // A node whose store takes longer to open starts its protocols meanwhile: empty nodes would take a
 // silent one for absent, and found a cluster. One whose store fails at once never joins.
 constexpr Duration kMaxBlockingOpenDuration = std::chrono::milliseconds(500);
+constexpr std::chrono::seconds kMaxFinalOperationDuration{4};
 // Other programs can change the free space while the node writes nothing.
 constexpr Duration kDiskMeasurementInterval = std::chrono::seconds(5);
 
@@ -30,6 +36,27 @@ std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
   std::seed_seq seed(entropy.begin(), entropy.end());
   return std::mt19937_64(seed);
+}
+
+// A thread cannot be joined while a hung disk blocks it. No position file needs an orderly end.
+std::jthread exit_if_disk_hangs(const FileSystem& file_system) try {
+  return std::jthread([&file_system](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any condition;
+    while (!stop_token.stop_requested()) {
+      const std::uint64_t operation_id = file_system.get_oldest_operation_id();
+      condition.wait_for(lock, stop_token, kMaxFinalOperationDuration, [] { return false; });
+      if (stop_token.stop_requested() || operation_id == 0 ||
+          operation_id != file_system.get_oldest_operation_id())
+        continue;
+      spdlog::error("the disk of the position files does not respond; exiting without it");
+      spdlog::default_logger()->flush();
+      std::_Exit(EXIT_FAILURE);
+    }
+  });
+} catch (const std::system_error&) {
+  return {};  // At the system's limit on threads.
 }
 
 TcpNetworkOptions create_network_options(const NodeOptions& node_options,
@@ -126,6 +153,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
 
 Node::~Node() {
   shutdown_source_.request_stop();
+  const std::jthread disk_watchdog = exit_if_disk_hangs(*file_system_);
   for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
     executor->stop_threads();
   }

@@ -125,10 +125,12 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
                                                          std::size_t machine_count,
                                                          const std::stop_token& stop_token) {
   if (requested_kind == RepresentationKind::kLabels) {
-    return {requested_kind, labels::choose_label_parameters(puzzle_)};
+    return {requested_kind,
+            labels::choose_label_parameters(puzzle_, accountant_.get_capacity_bytes())};
   }
   if (requested_kind == RepresentationKind::kAuto) {
-    const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
+    const std::optional<std::uint32_t> parameters =
+        labels::propose_label_parameters(puzzle_, accountant_.get_capacity_bytes());
     if (parameters) return {RepresentationKind::kLabels, *parameters};
     if (get_weighted_space() && !expects_matrices(max_position_count, machine_count, stop_token)) {
       return kWeightedPositions;

@@ -13,6 +13,7 @@
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/search_history.h"
 #include "jobs/outcome_codec.h"
+#include "runtime/file_wait.h"
 
 namespace neroli {
 namespace {
@@ -112,6 +113,7 @@ struct TraceQueryRunner::Work {
   }
 
   void run_within_limits() {
+    const FileWaitScope scope(stopper.get_token());
     try {
       run_local_queries();
     } catch (const RepresentationError& error) {

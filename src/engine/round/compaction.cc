@@ -39,8 +39,8 @@ std::vector<RoundTask> CompactionPlanner::plan_tasks(RunList& candidates, const 
   if (!node.run_store->has_spilled_runs() || has_planned_last_batch_) return {};
   for (; counted_run_count_ < candidates.size(); ++counted_run_count_)
     scattered_bytes_ += count_scattered_bytes(*candidates[counted_run_count_]);
-  const std::uint64_t batch_bytes =
-      std::min(node.run_store->get_capacity_bytes() / kBatchesPerMemory, kMaxBatchBytes);
+  const std::uint64_t batch_bytes = std::clamp<std::uint64_t>(
+      node.run_store->get_capacity_bytes() / kBatchesPerMemory, 1, kMaxBatchBytes);
   if (scattered_bytes_ <= batch_bytes / (is_last ? kMinLastBatchDivisor : 1)) return {};
 
   record_probe("engine.compact_candidates");

@@ -26,6 +26,9 @@ constexpr double kMinQuickRecordSize = 3;
 constexpr double kMinRecordSize = 16;
 
 constexpr int kPrefixPercent = 43;
+// A task holds a whole bucket, so each halving of the memory below this adds a bit to the prefix.
+// See journal/sequential-spill.md.
+constexpr std::uint64_t kAmpleCapacityBytes = std::uint64_t{512} << 20;
 
 // Returns an upper bound of the number of positions.
 double multiply_placement_counts(const Lot& lot) {
@@ -64,12 +67,18 @@ std::vector<int> count_varying_bits(const Puzzle& puzzle, const LabelLayout& lay
   return bit_counts;
 }
 
-std::uint32_t choose_prefix(const Puzzle& puzzle, bool is_transposed) {
+std::uint32_t choose_prefix(const Puzzle& puzzle, bool is_transposed,
+                            std::uint64_t capacity_bytes) {
   const LabelLayout layout(puzzle, {is_transposed, 0});
   const std::vector<int> varying_counts = count_varying_bits(puzzle, layout, is_transposed);
   // Fewer bits leave too few buckets for the threads; more enlarge the share of the dictionaries.
-  int missing_count =
-      std::reduce(varying_counts.begin(), varying_counts.end()) * kPrefixPercent / 100;
+  const int varying_count = std::reduce(varying_counts.begin(), varying_counts.end());
+  int missing_count = varying_count * kPrefixPercent / 100;
+  if (multiply_placement_counts(describe_lot(puzzle).value()) >= kSmallPlacementProduct) {
+    const auto added_count =
+        static_cast<int>(std::bit_width(kAmpleCapacityBytes / (capacity_bytes + 1)));
+    missing_count = std::min(missing_count + added_count, varying_count);
+  }
   int prefix_bit_count = 0;
   for (std::size_t row = 0; missing_count > 0; ++row) {
     const int taken_count = std::min(missing_count, varying_counts[row]);
@@ -80,24 +89,27 @@ std::uint32_t choose_prefix(const Puzzle& puzzle, bool is_transposed) {
   return LabelParameters{is_transposed, prefix_bit_count}.encode_bits();
 }
 
-std::uint32_t choose_orientation(const Puzzle& puzzle, const std::array<double, 2>& record_sizes) {
+std::uint32_t choose_orientation(const Puzzle& puzzle, const std::array<double, 2>& record_sizes,
+                                 std::uint64_t capacity_bytes) {
   const bool is_transposed = record_sizes[1] > record_sizes[0];
   try {
-    return choose_prefix(puzzle, is_transposed);
+    return choose_prefix(puzzle, is_transposed, capacity_bytes);
   } catch (const RepresentationError&) {
-    return choose_prefix(puzzle, !is_transposed);
+    return choose_prefix(puzzle, !is_transposed, capacity_bytes);
   }
 }
 
 }  // namespace
 
-std::uint32_t choose_label_parameters(const Puzzle& puzzle) {
+std::uint32_t choose_label_parameters(const Puzzle& puzzle, std::uint64_t capacity_bytes) {
   const std::optional<Lot> lot = describe_lot(puzzle);
   return choose_orientation(
-      puzzle, lot ? estimate_record_sizes(*lot, kFullSampleCount) : std::array<double, 2>{});
+      puzzle, lot ? estimate_record_sizes(*lot, kFullSampleCount) : std::array<double, 2>{},
+      capacity_bytes);
 }
 
-std::optional<std::uint32_t> propose_label_parameters(const Puzzle& puzzle) {
+std::optional<std::uint32_t> propose_label_parameters(const Puzzle& puzzle,
+                                                      std::uint64_t capacity_bytes) {
   const std::optional<Lot> lot = describe_lot(puzzle);
   const double product = lot ? multiply_placement_counts(*lot) : 0;
   if (product < kMinPlacementProduct) return std::nullopt;
@@ -110,7 +122,7 @@ std::optional<std::uint32_t> propose_label_parameters(const Puzzle& puzzle) {
     return std::nullopt;
   }
   try {
-    return choose_prefix(puzzle, record_sizes[1] > record_sizes[0]);
+    return choose_prefix(puzzle, record_sizes[1] > record_sizes[0], capacity_bytes);
   } catch (const RepresentationError&) {
     return std::nullopt;
   }
