@@ -18,6 +18,8 @@ neroli_add_python_test(cli_launch launch_test.py)
 neroli_add_python_test(cli_data_directory data_directory_test.py)
 neroli_add_python_test(cli_pid_namespace pid_namespace_test.py)
 neroli_add_python_test(cli_full_disk full_disk_test.py)
+neroli_add_python_test(cli_hung_disk hung_disk_test.py)
+set_tests_properties(cli_hung_disk PROPERTIES RESOURCE_LOCK loopback_ports)
 neroli_add_python_test(cli_revocation revocation_test.py)
 set_tests_properties(cli_connection cli_launch cli_revocation PROPERTIES RESOURCE_LOCK loopback_ports)
 # A stopped node does not hold its ports, so another test's cluster could select them.

@@ -11,7 +11,7 @@ import subprocess
 import sys
 
 from service_case import ServiceCase
-from support import LARGE_PUZZLE, NODE_RESOURCES, PARKING, SKIPPED_EXIT_STATUS, run_tests
+from support import BINARY, LARGE_PUZZLE, NODE_RESOURCES, PARKING, SKIPPED_EXIT_STATUS, run_tests
 
 NAMESPACE_PREFIX = [
     *("unshare", "--user", "--map-root-user", "--mount", "--net"),
@@ -50,25 +50,44 @@ class FullDiskTest(ServiceCase):
     def fill_volume(self):
         (self.volume / "filler").write_bytes(bytes(shutil.disk_usage(self.volume).free))
 
-    def test_node_removes_only_the_files_of_ended_jobs(self):
+    def test_node_removes_the_files_of_a_running_job(self):
         self.start_nodes("main/node-0")
         job_id = self.submit_large_job()
-        job_path, unknown_path = map(self.write_position_file, (job_id, "f" * len(job_id)))
+        self.write_position_file(job_id)
         self.fill_volume()
-        self.assertIn("disk is full", self.run_cluster("up", expected_status=3).stderr)
-        self.assertTrue(job_path.exists())
-        self.assertTrue(unknown_path.exists())
-        self.run_neroli("cancel", job_id, CONFIG_OPTION)
         self.run_cluster("up")
+        self.assertEqual(self.get_job(job_id, CONFIG_OPTION)["state"], "running")
+        self.run_neroli("cancel", job_id, CONFIG_OPTION)
 
-    def test_node_keeps_its_files_without_a_majority(self):
+    def test_node_removes_its_files_without_a_majority(self):
         self.start_nodes("main/node-0")
-        path = self.write_position_file(self.run_json("solve", PARKING, CONFIG_OPTION)[0]["id"])
+        self.write_position_file(self.run_json("solve", PARKING, CONFIG_OPTION)[0]["id"])
         self.run_cluster("down")
         self.fill_volume()
-        process = self.run_cluster("up", "--id", 0, expected_status=3)
-        self.assertIn("disk is full", process.stderr)
+        self.run_cluster("up", "--id", 0, expected_status=None)
+        self.assertNotIn("disk is full", self.run_cluster("up").stderr)
+
+    def test_node_keeps_files_that_are_not_its_own(self):
+        self.start_nodes("main/node-0")
+        path = self.write_file("main/node-0/positions/notes.txt", "0" * (4 << 20))
+        self.fill_volume()
+        self.assertIn("disk is full", self.run_cluster("up", expected_status=3).stderr)
         self.assertTrue(path.exists())
+
+    def test_up_frees_space_for_its_copy_over_ssh(self):
+        self.install_local_ssh()
+        self.volume = self.directory / "remote"
+        self.volume.mkdir()
+        size = 2 * BINARY.stat().st_size + (64 << 20)
+        self.run_program("mount", "-n", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", self.volume)
+        self.addCleanup(self.run_program, "umount", "-nl", self.volume)
+        hosts = self.write_file("hosts", "127.0.0.1\n")
+        self.addCleanup(self.run_cluster, "down")
+        self.run_cluster("up", "--hosts", hosts, "--remote-dir", self.volume, *NODE_RESOURCES)
+        self.run_cluster("down")
+        [directory] = self.volume.glob("*/node-0/positions")
+        (directory / "ab-0.log").write_bytes(bytes(shutil.disk_usage(self.volume).free))
+        self.run_cluster("up")
 
     def test_up_frees_space_for_the_pid_file(self):
         self.start_nodes("main")

@@ -125,12 +125,15 @@ TEST(ReplayTest, NodeWhoseLogTakesTheSpaceForItsSpillsStaysInTheSearch) {
   scenario.tuning.max_frame_size = 256;
   RunningJob job(scenario, 5);
   Disk& disk = job.simulator.get_disk(1);
-  disk.set_capacity(disk.get_used_bytes() + 55'000);
-  ASSERT_TRUE(job.simulator.run_until([&] { return job.count_probes("engine.recovery") > 0; }, 1h));
-  EXPECT_EQ(job.count_probes("engine.release_space_for_spills"), 1);
+  // The disk fills at once, so the node cannot give its ranges up first.
+  ASSERT_TRUE(job.simulator.run_until([&] { return disk.get_used_bytes() > 55'000; }, 1h));
+  disk.set_capacity(disk.get_used_bytes());
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.release_space_for_spills") > 0; }, 1h));
   const std::size_t depth = job.wait_for_depth(0, 0).progress.value().depth_histogram.size();
   EXPECT_EQ(job.wait_for_depth(0, depth + 2).progress.value().node_count, 3);
-  job.verify_result(0);
+  EXPECT_LE(job.verify_result(0).recoveries, 1);
+  EXPECT_EQ(job.count_probes("engine.release_space_for_spills"), 1);
 }
 
 TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {

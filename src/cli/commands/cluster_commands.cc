@@ -16,8 +16,8 @@
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/data_directories.h"
-#include "cli/launch/ended_job_files.h"
 #include "cli/launch/node_processes.h"
+#include "cli/launch/start_space.h"
 #include "cli/terminal.h"
 #include "node/node_server.h"
 
@@ -177,10 +177,9 @@ ExitStatus run_node(const Options& options) {
       run_server();
     } catch (const StorageError& error) {
       // SQLite reports a full disk or an exceeded quota with several error codes.
-      if (!remove_ended_job_files(node_options.config, options.node_id,
-                                  node_options.data_directory))
+      if (!free_start_space(node_options.config, options.node_id, node_options.data_directory))
         throw;
-      spdlog::warn("{}; retrying without the position files of ended jobs", error.what());
+      spdlog::warn("{}; retrying after the removal of position files", error.what());
       run_server();
     }
   }

@@ -14,9 +14,9 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/data_directories.h"
-#include "cli/launch/ended_job_files.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/node_processes.h"
+#include "cli/launch/start_space.h"
 #include "cli/process.h"
 #include "node/data_directory.h"
 #include "node/node_options.h"
@@ -79,7 +79,7 @@ class LocalLauncher final : public NodeLauncher {
       std::error_code space_error;
       // The pid file and the log need space before the node can free any.
       if (space(cluster_.directory, space_error).available < kMinSpawnBytes)
-        remove_ended_job_files(cluster_.config, node_id, get_data_path(node_id));
+        free_start_space(cluster_.config, node_id, get_data_path(node_id));
       try {
         if (spawn_node(node_id)) started_ids.push_back(node_id);
       } catch (const std::runtime_error& error) {

@@ -11,8 +11,10 @@
 #include <set>
 
 #include "base/errors.h"
+#include "cli/launch/data_directories.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/remote_nodes.h"
+#include "cli/launch/start_space.h"
 #include "cli/process.h"
 #include "node/api_tokens.h"
 #include "node/data_directory.h"
@@ -96,7 +98,8 @@ class SshLauncher final : public NodeLauncher {
         script +=
             fmt::format("mv -T ../{1}/node-{0} node-{0}; ", node_id, quote_for_shell(node->host));
       }
-      copy_files_and_run(nodes.host, script + format_cluster_command(arguments, nodes.node_ids));
+      copy_files_and_run(nodes.host, script + format_cluster_command(arguments, nodes.node_ids),
+                         format_space_script(nodes));
     });
   }
 
@@ -152,9 +155,30 @@ class SshLauncher final : public NodeLauncher {
                        fmt::join(arguments, " "), fmt::join(node_ids, ","));
   }
 
-  // Runs `script` in the host's directory. The files replace the previous ones only once all are
-  // complete, so a full disk or a lost connection damages none.
-  void copy_files_and_run(const std::string& host, const std::string& script) {
+  // Returns a script that removes the position files of stopped nodes while the volume that they
+  // share with the host's directory is too full for the copy of the program.
+  [[nodiscard]] std::string format_space_script(const HostNodes& nodes) const {
+    const std::uint64_t min_kibibytes =
+        (2 * std::filesystem::file_size(get_executable_path()) + kMinStartBytes) >> 10;
+    std::string script;
+    for (const NodeId node_id : nodes.node_ids) {
+      if (!nodes.remote_nodes.list_running_nodes({&node_id, 1}).empty()) continue;
+      script += fmt::format(
+          R"sh(if test "$(stat -Lc %d -- {0} 2>/dev/null)" = "$(stat -c %d .)" && )sh"
+          R"sh(test "$(df -k --output=avail . | tail -n 1)" -lt {1}; then )sh"
+          R"sh(rm -f -- {0}/[0-9a-f]*-*.log {0}/.temporary-*; fi; )sh",
+          quote_for_shell(
+              (get_data_directory(cluster_.config.nodes[node_id]) / "positions").string()),
+          min_kibibytes);
+    }
+    return script;
+  }
+
+  // Runs `script` in the host's directory, and `first_script` there before the copy. The files
+  // replace the previous ones only once all are complete, so a full disk or a lost connection
+  // damages none.
+  void copy_files_and_run(const std::string& host, const std::string& script,
+                          const std::string& first_script = {}) {
     if (const std::lock_guard lock(mutex_); !archive_) create_archive();
     const std::string directory = quote_for_shell(get_remote_directory() + "/" + host);
     // A hung disk fails here, and so does not hold the command for kCopyTimeout.
@@ -162,9 +186,9 @@ class SshLauncher final : public NodeLauncher {
                fmt::format("umask 077; mkdir -p -- {0}; touch -- {0}; sync -- {0}", directory),
                kListTimeout);
     run_script(host,
-               fmt::format("umask 077; cd -- {0}; rm -rf .staging; mkdir .staging; "
+               fmt::format("umask 077; cd -- {0}; rm -rf .staging; {3}mkdir .staging; "
                            "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
-                           directory, install_script_, script),
+                           directory, install_script_, script, first_script),
                kCopyTimeout, get_archive_path());
   }
 

@@ -69,7 +69,8 @@ std::size_t PathReconstruction::get_max_distance_layer_word_count() const {
 }
 
 std::uint64_t PathReconstruction::get_max_local_position_count() const {
-  return limits_.max_bytes / 2 / sizeof(KeyWord) / key_word_count_;
+  return std::max(limits_.max_bytes, limits_.max_local_bytes) / 2 / sizeof(KeyWord) /
+         key_word_count_;
 }
 
 std::vector<KeyWord> PathReconstruction::take_neighbors(std::span<const KeyWord>& keys) {

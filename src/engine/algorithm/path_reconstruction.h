@@ -21,6 +21,8 @@ struct TraceLimits {
   std::uint64_t max_unlimited_radius = 1;
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::stop_token stop_token = {};
+  // If greater, it replaces max_bytes for the depths that the trace computes again.
+  std::uint64_t max_local_bytes = 0;
 };
 
 // An outward search has exceeded TraceLimits::max_successor_count.

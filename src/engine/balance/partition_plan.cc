@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/balance/offer_assignment.h"
 #include "engine/balance/round_width.h"
+#include "engine/balance/storage_limits.h"
 #include "engine/protocol/round_summary.h"
 
 namespace neroli {
@@ -131,6 +132,7 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
   for (Slot slot = 0; slot < width; ++slot) {
     shares[slot] = static_cast<std::uint32_t>(capacities[slot] * kWholeShare / total);
   }
+  limit_shares_by_storage(summary, shares);
   return shares;
 }
 

@@ -36,7 +36,9 @@ TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchS
       // No search retains the depth before a conversion.
       .max_unlimited_radius = state.retains_every_depth() ? 2U : 1U,
       .memory_accountant = node.memory_accountant,
-      .stop_token = std::move(stop_token)};
+      .stop_token = std::move(stop_token),
+      // These depths make runs spill, which costs less than a new search.
+      .max_local_bytes = node.tuning.trace_memory_bytes.value_or(node.memory.max_run_bytes / 2)};
 }
 
 const Reduction* find_layer_reduction(PreparedPuzzle& puzzle, const wire::SearchState& state) {

@@ -59,7 +59,7 @@ EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, Pre
       }
     };
     const std::optional<wire::Failure> failure = capture_failure(search_entry);
-    if (!failure) continue;
+    if (!failure || failure->cause() == wire::FAILURE_CAUSE_STOPPED) continue;
     unreadable_entries.push_back(entry);
     if (is_read_error(*failure)) *reply.mutable_read_error() = *failure;
   }

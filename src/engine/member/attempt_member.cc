@@ -239,6 +239,7 @@ std::shared_ptr<RoundTable> AttemptMember::get_table() const {
 }
 
 void AttemptMember::record_join(const wire::SearchState& state) {
+  is_alone_ = state.members_size() == 1;
   counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
   counters_.has_planned_end = false;
 }
@@ -365,6 +366,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   phase_ = Phase::kReady;
   next_round_ = state.round();
   next_step_ = state.step();
+  is_alone_ = state.members_size() == 1;
   progress_ = state.progress();
   // The search can advance in every attempt while its trace keeps failing.
   if (state.goal_key().empty() || !state.solution_keys().empty())

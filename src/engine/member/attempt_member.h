@@ -111,6 +111,11 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return counters_.thread_wait_time->get_current_wait_time(environment_.clock->get_time());
   }
 
+  // Returns true if the search runs on this node alone, and is too small to spill.
+  [[nodiscard]] bool is_small_and_alone() const {
+    return table_ && is_alone_ && node_.run_store->is_small_attempt(*context_->run_bytes);
+  }
+
   void receive_frame(NodeId sender, Frame frame);
   void handle_disconnect(NodeId peer) { links_.handle_disconnect(peer); }
 
@@ -220,6 +225,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::uint64_t next_round_ = 0;                        // This member has ended all earlier rounds.
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
   std::uint64_t next_step_ = 0;
+  bool is_alone_ = false;  // At its join, or after its last round.
   std::size_t running_work_count_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t progress_ = 0;

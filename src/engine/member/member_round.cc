@@ -341,6 +341,9 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   const DiskUsage disk = environment_.file_system->get_usage();
   report.add_disk_capacity_bytes(disk.capacity_bytes);
   report.add_disk_used_bytes(disk.used_bytes);
+  report.add_storage_bytes(disk.capacity_bytes + std::min(node_.run_store->get_capacity_bytes(),
+                                                          DiskUsage::kMaxCapacityBytes));
+  report.set_run_bytes(*context_->run_bytes);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   const Duration wait_time =
       counters_.thread_wait_time->get_totals(environment_.clock->get_time()).wait_time;

@@ -8,6 +8,7 @@
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/analysis_progress.h"
 #include "jobs/job_record.h"
+#include "runtime/file_wait.h"
 #include "runtime/roster.h"
 
 namespace neroli {
@@ -269,23 +270,43 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 }
 
 void SearchNode::check_disk() {
+  release_space_for_spills();
   // The only node has no successor, so it waits for its disk.
   if (environment_.get_node_count() == 1 && !environment_.is_worker()) return;
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
   if (!members_.empty()) disk_watchdog_.start_probe();
+  const std::uint64_t completed_count = environment_.compute_executor->get_completed_count();
+  const bool are_threads_blocked =
+      std::exchange(checked_work_count_, completed_count) == completed_count && !has_begun_to_hang;
   auto earlier_counts = std::exchange(hung_check_counts_, {});
   if (!disk_watchdog_.is_hung()) return;
-  if (has_begun_to_hang) record_probe("engine.hung_disk");
+  if (has_begun_to_hang) {
+    record_probe("engine.hung_disk");
+    std::exchange(lookup_stop_source_, {}).request_stop();
+  }
   // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a
-  // slot. It may need no file, so it gets time to finish, unless spills block every compute thread.
+  // slot. It may need no file, so it gets time to finish, unless no compute thread is available.
   constexpr int kMaxHungCheckCount = 15;
   constexpr Duration kMaxThreadWaitTime = std::chrono::milliseconds(500);
   for (const auto& [attempt_id, member] : std::map(members_)) {
+    if (!are_threads_blocked && member->is_small_and_alone()) continue;
     const int check_count = hung_check_counts_[attempt_id] = earlier_counts[attempt_id] + 1;
     if (!has_begun_to_hang && check_count < kMaxHungCheckCount &&
-        member->get_thread_wait_time() < kMaxThreadWaitTime)
+        (!are_threads_blocked || member->get_thread_wait_time() < kMaxThreadWaitTime))
       continue;
     member->fail_attempt(create_hung_disk_failure(resources_.node_id));
+  }
+}
+
+// A spill that fails would end its attempt.
+void SearchNode::release_space_for_spills() {
+  constexpr std::uint64_t kMinFreeShareDivisor = 8;
+  const DiskUsage disk = environment_.file_system->get_usage();
+  if (!resources_.run_store->has_spilled_runs() ||
+      disk.used_bytes < disk.capacity_bytes - (disk.capacity_bytes / kMinFreeShareDivisor))
+    return;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.shared) job.shared->log->release_space_for_spills();
   }
 }
 
@@ -497,8 +518,9 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   const auto unreadable_entries = std::make_shared<EntryList>();
   // On the file thread, the lookup would wait behind every queued write of a slow disk.
   environment_.compute_executor->submit_short_work(
-      [=, puzzle = job->prepared,
+      [=, puzzle = job->prepared, stop_token = lookup_stop_source_.get_token(),
        entries = job->log->list_trace_entries(query.history_id(), query.layer().step())] {
+        const FileWaitScope scope(stop_token);
         capture_failure([&] {
           LayerQuery lookup{query.layer(), query.max_goal_count(), {}};
           if (std::string_view input = query.run(); !input.empty()) {

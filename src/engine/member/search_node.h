@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -58,7 +59,8 @@ class SearchNode {
   // Removes the files of ended jobs that a failed listing or removal has left behind.
   void remove_orphaned_files(std::function<bool(const std::string&)> is_ended);
 
-  // Ends this node's attempts if its disk hangs. Call it about once a second.
+  // Frees a nearly full disk for spills, and ends this node's attempts if its disk hangs. Call it
+  // about once a second.
   void check_disk();
   // Retires this node from its distributed searches if its process is starved, because one round
   // could then take minutes. Call it as often.
@@ -94,6 +96,7 @@ class SearchNode {
   };
 
   void read_files();
+  void release_space_for_spills();
   NodeResources plan_attempt_resources(const wire::Invite& invite);
   void record_analysis_progress(const std::string& job_id, const wire::AnalysisProgress& analysis);
   void handle_discard(NodeId driver_id, const wire::SearchCall& call);
@@ -120,6 +123,8 @@ class SearchNode {
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.
+  std::uint64_t checked_work_count_ = 0;            // Of the compute threads, at the last check.
+  std::stop_source lookup_stop_source_;  // Ends the reads of find_keys when the disk hangs.
   LeaveHandler handle_leave_;
   std::function<bool(NodeId)> is_node_ready_ = [](NodeId) { return true; };
   std::map<NodeId, Duration> absence_times_;

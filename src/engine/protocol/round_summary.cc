@@ -115,6 +115,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
   summary.mutable_disk_capacity_bytes()->MergeFrom(later.disk_capacity_bytes());
   summary.mutable_disk_used_bytes()->MergeFrom(later.disk_used_bytes());
+  summary.mutable_storage_bytes()->MergeFrom(later.storage_bytes());
+  summary.set_run_bytes(summary.run_bytes() + later.run_bytes());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
   summary.mutable_thread_speeds()->MergeFrom(later.thread_speeds());
   summary.mutable_thread_counts()->MergeFrom(later.thread_counts());

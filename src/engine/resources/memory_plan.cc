@@ -16,7 +16,10 @@ constexpr std::uint64_t kUnsharedBytes = 40 * kMebibyte;
 constexpr std::uint64_t kMaxShortTaskBytes = 8 * kMebibyte;
 // A move generator's tables, the merges of candidates and the free pages of a thread's arena.
 constexpr std::uint64_t kThreadOverheadBytes = 4 * kMebibyte;
-constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
+// Beyond the first size, a task gets a smaller share, because only a spilled input needs it. One of
+// the second size takes a few seconds.
+constexpr std::uint64_t kMinLargeTaskBytes = 32 * kMebibyte;
+constexpr std::uint64_t kMaxTaskBytes = 128 * kMebibyte;
 
 }  // namespace
 
@@ -46,7 +49,8 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   const std::uint64_t thread_share =
       std::max((available / plan.thread_count) - (2 * kThreadOverheadBytes), 12 * kMebibyte);
   plan.scratch_bytes = std::min(thread_share / 4, 64 * kMebibyte);
-  plan.task_bytes = std::min(thread_share / 6, kMaxTaskBytes);
+  plan.task_bytes =
+      std::min({thread_share / 6, std::max(kMinLargeTaskBytes, thread_share / 32), kMaxTaskBytes});
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);

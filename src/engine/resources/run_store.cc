@@ -250,12 +250,14 @@ bool RunStore::is_worth_freeing(const RunTable& runs) const {
 
 std::uint64_t RunStore::get_verified_read_count() const { return ledger_->verified_read_count; }
 
+bool RunStore::is_small_attempt(std::uint64_t byte_count) const {
+  return byte_count <= std::min(kMaxSmallAttemptBytes, limits_.spill_bytes / kSmallAttemptDivisor);
+}
+
 // Other attempts have filled the memory, so a failed spill must end one of those. Limits::max_bytes
 // still bounds all runs.
 bool RunStore::is_exempt_from_spill(const StoredRun& run) const {
-  return run.attempt_bytes_ &&
-         *run.attempt_bytes_ <=
-             std::min(kMaxSmallAttemptBytes, limits_.spill_bytes / kSmallAttemptDivisor);
+  return run.attempt_bytes_ && is_small_attempt(*run.attempt_bytes_);
 }
 
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {

@@ -107,6 +107,8 @@ class RunStore {
   [[nodiscard]] std::uint64_t get_capacity_bytes() const;
   [[nodiscard]] bool is_over_limit() const;
   [[nodiscard]] bool has_spilled_runs() const;
+  // Returns true if an attempt with `byte_count` bytes of runs does not spill them itself.
+  [[nodiscard]] bool is_small_attempt(std::uint64_t byte_count) const;
   // Returns true if no run is spilled, and the runs could grow to twice their size.
   [[nodiscard]] bool is_mostly_free() const;
   // Returns true if the output of the running tasks could make runs spill.

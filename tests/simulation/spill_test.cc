@@ -1,0 +1,65 @@
+// Searches whose runs exceed the memory many times, and members whose disks are short or hang.
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr NodeId kSpillingNodeCount = 3;
+constexpr std::size_t kNarrowDepth = 5;
+
+// The parameter is conversion_depth.
+class SpillTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> {
+ protected:
+  static Scenario create_spilling_scenario() {
+    Scenario scenario = create_large_job_scenario(kSpillingNodeCount, 1);
+    scenario.tuning.run_memory_bytes = 3000;
+    scenario.tuning.max_frame_size = 256;
+    scenario.tuning.conversion_depth = GetParam();
+    return scenario;
+  }
+};
+
+TEST_P(SpillTest, CompactedCandidatesSurviveAWipe) {
+  RunningJob job(create_spilling_scenario());
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.compact_candidates") > 10; }, 1h));
+  job.simulator.crash_node(2);
+  job.simulator.get_disk(2).restore_snapshot({});
+  job.simulator.start_node(2);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+}
+
+TEST_P(SpillTest, MemberWithASmallDiskKeepsAPartOfItsRanges) {
+  Scenario scenario = create_spilling_scenario();
+  scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
+  RunningJob job(scenario, kNarrowDepth);
+  job.simulator.get_disk(1).set_capacity(getenv("CAP") ? atoi(getenv("CAP")) : 20000);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.limit_share_by_storage"), 0);
+  EXPECT_EQ(job.count_probes("engine.disk_failure"), 0);
+  EXPECT_EQ(statistics.recoveries, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Representations, SpillTest,
+                         ::testing::Values(std::nullopt, 2 * kNarrowDepth));
+
+TEST(HungDiskTest, SmallJobThatRunsWhenAllDisksAreFoundHungCompletes) {
+  Scenario scenario = create_long_job_scenario(kSpillingNodeCount, 1);
+  scenario.options.work_duration = {500ms, 600ms, 0, 600ms};
+  scenario.tuning = {};  // The puzzle is then small.
+  scenario.tuning.min_task_key_count = 16;
+  RunningJob job(scenario, 1);
+  for (NodeId node_id = 0; node_id < kSpillingNodeCount; ++node_id)
+    job.simulator.block_executor(node_id, ExecutorKind::kFile, 100h);
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+  EXPECT_GT(job.count_probes("engine.hung_disk"), 0);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
