@@ -10,9 +10,9 @@
 
 **Cost.** A search that itself blocks in a spill holds its slot for 15 s again.
 
-**Limit.** If all disks hang, a job that needs no file still waits for a disk if it runs when the hang is detected, takes over 15 s, or gets no thread for 0.5 s.
+**Second fix.** A job that needs no file still waited if it ran when the hang was detected, took over 15 s, or got no thread for 0.5 s. Now the end of a
+large attempt [releases its threads](../sequential-spill.md#a-hung-disk), and a small search on one node is never ended while any compute thread completes work.
 
 **Open lead.** In one rerun of the pack on a hung node, one of its 120 jobs stayed on that node for over 90 s. The cause is unknown, and 35 other reruns ended within 21 s.
 
-**Test.** `ReplayTest.JobsThatNeedNoFileCompleteWhileAllDisksHang`. The limit has no expected failure. A model saw 17 to 41 of 90 small jobs stay
-`queued` while every operation on all position disks hung, but a test that blocked only the writes did not reproduce that.
+**Tests.** `ReplayTest.JobsThatNeedNoFileCompleteWhileAllDisksHang`, `HungDiskTest.SmallJobThatRunsWhenAllDisksAreFoundHungCompletes`.

@@ -12,9 +12,9 @@ file needs a block. No search loses a file.
 
 **Cost.** A failed start that has position files and reaches no majority ends a few seconds later.
 
-**What remains.** The files of unfinished jobs stay, and so do all files if no majority answers, so the start still fails then. Removing
-them was the failed attempt. Over ssh, `up` fails in `tar` before the node can remove anything. With under 1 MiB free and no
-majority, a local `up` waits about 2 s for each node that has position files.
+**Second fix.** The start still failed if the files were those of unfinished jobs, or no majority answered. If a write of 4 MiB to the
+store's own volume still fails, the node now removes single files until it succeeds: outputs first, then snapshots, then trace entries. Unlike the
+failed attempt, that mostly costs no checkpoint. Over ssh, `up` removes all logs of a stopped node if the copy of the program would not fit.
 
 **Failed attempt.** If the store did not open for lack of space, the node removed its search logs and tried once more. Without its store it cannot know which jobs have ended, so it removed all. A model found that one start of all nodes on a full volume then took a search from depth 101 to 0, even with `positions/` on another volume, where it freed nothing. It also missed a cleanly stopped node on XFS, where SQLite reports `SQLITE_CANTOPEN` for the log. The attempt was reverted: a refused start loses no work.
 
@@ -22,4 +22,4 @@ majority, a local `up` waits about 2 s for each node that has position files.
 checksums require an empty log. The node would also have no space for the record that tells it that the job has ended. A reserve file: it
 takes several MiB from every node, and the program that has filled the disk can take the space as soon as it is freed.
 
-**Tests.** `tests/cli/full_disk_test.py`, and the expected failure `known_bug_start_on_full_disk` for an unfinished job.
+**Tests.** `tests/cli/full_disk_test.py`.

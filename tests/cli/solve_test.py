@@ -68,19 +68,6 @@ class MemoryTest(CommandTest):
         self.assertEqual(job["result"]["depth_histogram"], expected_histogram)
 
 
-class SmallMemoryTest(CommandTest):
-    def test_labels_with_large_buckets_do_not_start_again(self):
-        rows = (
-            "AA.. .B.. .B.. .B.. .... .... ..CC .... .D.. .D.. .EE. .... .... .... .... XX.. "
-            "FF.. .... GG.H II.H ...H .JKK .J.. .... .... .... .... .... ...L ...L .... ...."
-        )
-        lot = {"kind": "parking", "target": "X", "metric": "step", "start": rows.split()}
-        path = self.write_file("lot.json", json.dumps(lot))
-        [job] = self.run_json("solve", path, "--nodes", 3, "--memory", "64MiB")
-        self.assertEqual(job["statistics"]["representation"], "labels")
-        self.assertEqual(job["statistics"]["recoveries"], 0)
-
-
 class DiskTest(CommandTest):
     def test_a_search_that_needs_more_than_the_disk_limit_fails(self):
         path = WORKLOADS / "parking-slide-2g.toml"

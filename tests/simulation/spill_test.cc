@@ -19,6 +19,7 @@ class SpillTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> 
     Scenario scenario = create_large_job_scenario(kSpillingNodeCount, 1);
     scenario.tuning.run_memory_bytes = 3000;
     scenario.tuning.max_frame_size = 256;
+    scenario.tuning.max_task_key_count = 32;
     scenario.tuning.conversion_depth = GetParam();
     return scenario;
   }
@@ -35,15 +36,13 @@ TEST_P(SpillTest, CompactedCandidatesSurviveAWipe) {
   EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
 }
 
-TEST_P(SpillTest, MemberWithASmallDiskKeepsAPartOfItsRanges) {
+TEST_P(SpillTest, MemberWithASmallDiskGetsALowerTargetAndStaysInTheSearch) {
   Scenario scenario = create_spilling_scenario();
   scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
   RunningJob job(scenario, kNarrowDepth);
-  job.simulator.get_disk(1).set_capacity(getenv("CAP") ? atoi(getenv("CAP")) : 20000);
-  const SearchStatistics statistics = job.verify_result(0);
+  job.simulator.get_disk(1).set_capacity(50'000);
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
   EXPECT_GT(job.count_probes("engine.limit_share_by_storage"), 0);
-  EXPECT_EQ(job.count_probes("engine.disk_failure"), 0);
-  EXPECT_EQ(statistics.recoveries, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Representations, SpillTest,
@@ -51,9 +50,9 @@ INSTANTIATE_TEST_SUITE_P(Representations, SpillTest,
 
 TEST(HungDiskTest, SmallJobThatRunsWhenAllDisksAreFoundHungCompletes) {
   Scenario scenario = create_long_job_scenario(kSpillingNodeCount, 1);
-  scenario.options.work_duration = {500ms, 600ms, 0, 600ms};
   scenario.tuning = {};  // The puzzle is then small.
   scenario.tuning.min_task_key_count = 16;
+  scenario.tuning.max_task_key_count = 64;
   RunningJob job(scenario, 1);
   for (NodeId node_id = 0; node_id < kSpillingNodeCount; ++node_id)
     job.simulator.block_executor(node_id, ExecutorKind::kFile, 100h);

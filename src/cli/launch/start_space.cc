@@ -1,7 +1,11 @@
 #include "cli/launch/start_space.h"
 
+#include <sys/stat.h>
+
+#include <algorithm>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/errors.h"
@@ -41,6 +45,29 @@ std::vector<std::string> list_ended_jobs(const ClusterConfig& config, const Name
   return job_ids;
 }
 
+bool is_on_same_volume(const std::filesystem::path& first, const std::filesystem::path& second) {
+  struct stat first_status{};
+  struct stat second_status{};
+  return ::stat(first.c_str(), &first_status) == 0 && ::stat(second.c_str(), &second_status) == 0 &&
+         first_status.st_dev == second_status.st_dev;
+}
+
+// Removes the unreadable files, and lists the others by the work that their loss repeats: outputs,
+// then snapshots, then trace entries, and the earliest step first.
+std::vector<std::string> list_files_by_value(FileSystem& file_system) {
+  std::map<std::string, std::pair<int, std::uint64_t>> values;
+  std::vector<std::string> names;
+  for (const LogEntry& entry : read_log_files(file_system)) {
+    const wire::EntryKind kind = entry.header.kind();
+    const int rank = kind == wire::ENTRY_KIND_TRACE ? 2 : int{kind == wire::ENTRY_KIND_SNAPSHOT};
+    const auto [value, is_new] = values.try_emplace(entry.content.file->get_name());
+    value->second = std::max(value->second, std::pair(rank, entry.header.step()));
+    if (is_new) names.push_back(value->first);
+  }
+  std::ranges::sort(names, {}, [&](const std::string& name) { return values.at(name); });
+  return names;
+}
+
 // Only a write shows an exceeded quota.
 bool has_start_space(FileSystem& file_system) {
   try {
@@ -64,14 +91,18 @@ bool free_start_space(const ClusterConfig& config, NodeId node_id,
     NamesByJobId names;
     for (const std::string& name : list_log_files(*file_system))
       names[get_file_job_id(name)].push_back(name);
-    const auto remove_job_files = [&](const std::string& job_id) {
-      const auto entry = names.extract(job_id);
-      for (const std::string& name : entry.mapped()) file_system->remove_file(name);
+    for (const std::string& job_id : list_ended_jobs(config, names)) {
+      for (const std::string& name : names.at(job_id)) file_system->remove_file(name);
       has_removed_file = true;
-    };
-    for (const std::string& job_id : list_ended_jobs(config, names)) remove_job_files(job_id);
-    while (!names.empty() && !has_start_space(*file_system))
-      remove_job_files(std::string(names.begin()->first));
+    }
+    if (names.empty() || !is_on_same_volume(data_directory, directory.get_position_directory()) ||
+        has_start_space(*file_system))
+      return has_removed_file;
+    has_removed_file = true;
+    for (const std::string& name : list_files_by_value(*file_system)) {
+      if (has_start_space(*file_system)) break;
+      file_system->remove_file(name);
+    }
   } catch (const std::runtime_error&) {
     return has_removed_file;  // The caller reports the failure of the start.
   }

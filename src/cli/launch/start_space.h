@@ -11,7 +11,7 @@ namespace neroli::cli {
 inline constexpr std::uint64_t kMinStartBytes = std::uint64_t{4} << 20;
 
 // Frees disk space for a stopped node. It removes the position files of the jobs that the other
-// nodes report as ended, and then those of other jobs, whose searches recover as from a lost disk,
+// nodes report as ended, and then single files of other jobs, whose searches repeat that work,
 // until kMinStartBytes are free. Returns true if it has removed a file.
 bool free_start_space(const ClusterConfig& config, NodeId node_id,
                       const std::filesystem::path& data_directory);

@@ -11,8 +11,8 @@ namespace {
 
 __extension__ using WideCount = unsigned __int128;
 
-// The rest is for the tables, the log, and the growth until the ranges have moved.
-constexpr std::uint64_t kStorageBytesPerRunByte = 3;
+// The rest is for the tables, and for the growth until the ranges have moved.
+constexpr std::uint64_t kStorageBytesPerRunByte = 2;
 // The members' speeds still matter when all of them are short.
 constexpr std::uint64_t kMaxExcessPercent = 120;
 

@@ -20,14 +20,14 @@ std::vector<std::uint32_t> compute_limited_shares(std::vector<std::uint32_t> sha
 }
 
 TEST(StorageLimitsTest, KeepsTheSharesOfASearchThatFits) {
-  EXPECT_THAT(compute_limited_shares({500, 300, 200}, {3000, 1000, 1000}, 1000),
+  EXPECT_THAT(compute_limited_shares({500, 300, 200}, {3000, 1000, 1000}, 1500),
               ElementsAre(500, 300, 200));
 }
 
 TEST(StorageLimitsTest, MovesTheExcessOfAShortMemberToTheOthers) {
-  EXPECT_THAT(compute_limited_shares({400, 400, 200}, {300, 9000, 9000}, 1000),
+  EXPECT_THAT(compute_limited_shares({400, 400, 200}, {300, 9000, 9000}, 1500),
               ElementsAre(100, 600, 300));
-  EXPECT_THAT(compute_limited_shares({400, 400, 200}, {300, 1500, 9000}, 1000),
+  EXPECT_THAT(compute_limited_shares({400, 400, 200}, {300, 1500, 9000}, 1500),
               ElementsAre(100, 500, 400))
       << "slot 1 reaches its limit only with the excess of slot 0";
 }
@@ -37,7 +37,7 @@ TEST(StorageLimitsTest, FollowsTheStorageIfAllMembersAreShort) {
 }
 
 TEST(StorageLimitsTest, GivesNothingToAnIdleDriverAndDoesNotLimitANewMember) {
-  EXPECT_THAT(compute_limited_shares({0, 400, 400, 200}, {9000, 300, 9000}, 1000),
+  EXPECT_THAT(compute_limited_shares({0, 400, 400, 200}, {9000, 300, 9000}, 1500),
               ElementsAre(0, 100, 600, 300));
 }
 

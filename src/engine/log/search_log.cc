@@ -340,8 +340,11 @@ bool SearchLog::release_space_for_spills() {
   for (const auto& [key, entry] : entries_)
     byte_count += is_expendable(*entry) ? count_content_bytes(entry->content) : 0;
   // Otherwise the spill has failed for another reason, or would soon fail again.
+  const DiskUsage disk = environment_.file_system->get_usage();
+  const std::uint64_t free_bytes =
+      disk.capacity_bytes - std::min(disk.used_bytes, disk.capacity_bytes);
   if (has_released_space_ ||
-      byte_count < std::max<std::uint64_t>(free_bytes_ / 8, 8 * node_.tuning.max_frame_size))
+      byte_count < std::max<std::uint64_t>(free_bytes / 8, 8 * node_.tuning.max_frame_size))
     return false;
   record_probe("engine.release_space_for_spills");
   has_released_space_ = true;

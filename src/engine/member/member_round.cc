@@ -341,8 +341,11 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   const DiskUsage disk = environment_.file_system->get_usage();
   report.add_disk_capacity_bytes(disk.capacity_bytes);
   report.add_disk_used_bytes(disk.used_bytes);
-  report.add_storage_bytes(disk.capacity_bytes + std::min(node_.run_store->get_capacity_bytes(),
-                                                          DiskUsage::kMaxCapacityBytes));
+  // The rest is for the snapshots and the trace entries, which no spill can displace.
+  constexpr std::uint64_t kDiskBytesPerSpilledByte = 4;
+  report.add_storage_bytes(
+      (disk.capacity_bytes / kDiskBytesPerSpilledByte) +
+      std::min(node_.run_store->get_capacity_bytes(), DiskUsage::kMaxCapacityBytes));
   report.set_run_bytes(*context_->run_bytes);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   const Duration wait_time =

@@ -43,6 +43,10 @@ TEST(LabelChoiceTest, BucketsDependOnRowsBelowGridlockedOnes) {
   const int gridlocked_bit_count =
       std::popcount(layout.rows[2].key_mask) + std::popcount(layout.rows[3].key_mask);
   EXPECT_GE(parameters.prefix_bit_count, gridlocked_bit_count + 8);
+  EXPECT_GT(
+      LabelParameters::decode_bits(choose_label_parameters(puzzle, 100 << 20)).prefix_bit_count,
+      parameters.prefix_bit_count)
+      << "little memory needs smaller buckets";
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+# Spilling as sequential disk work
