@@ -21,7 +21,8 @@
  *
  * With BATCHES, three members run the rounds of one replay. All hold sources, and any steps begin a
  * batch. Each step runs on any of the first members, and the others skip its round. A member ends a
- * round once all members of that round have begun it.
+ * round once all members of that round have begun it. If all run every step, each round can instead
+ * carry the sources of the next.
  *
  * Properties: nothing deadlocks, all members collect the same batches, and each step has the sources
  * of all members.
@@ -33,6 +34,7 @@
 #define BATCH_ROUND(step) (2 * (step) + 1)
 #define STEP_ROUND(step) (2 * (step) + 2)
 
+bool is_pipelined;
 bool begins_batch[OPEN_STEP + 2];
 byte widths[OPEN_STEP + 1];
 byte arrivals[2 * OPEN_STEP + 3]; /* By round: the members that have sent their frames. */
@@ -46,6 +48,13 @@ inline exchange(round, width) {
 proctype Member(byte slot) {
   byte step, collected_count;
 
+  if
+  :: is_pipelined ->
+    sent_step_counts[slot] = 1;
+    exchange(BATCH_ROUND(0), 3);
+    collected_count = OPEN_STEP + 1
+  :: else
+  fi;
   do
   :: step > OPEN_STEP -> break
   :: else ->
@@ -70,6 +79,10 @@ proctype Member(byte slot) {
     if
     :: slot < widths[step] ->
       assert(sent_step_counts[0] > step && sent_step_counts[1] > step && sent_step_counts[2] > step);
+      if
+      :: is_pipelined -> sent_step_counts[slot] = step + 2
+      :: else
+      fi;
       exchange(STEP_ROUND(step), widths[step])
     :: else
     fi;
@@ -89,6 +102,14 @@ init {
       :: skip
       fi
     }
+    if
+#ifdef OMIT_FULL_WIDTH_OF_PIPELINE
+    :: is_pipelined = true
+#else
+    :: widths[0] == 3 && widths[1] == 3 && widths[2] == 3 -> is_pipelined = true
+#endif
+    :: skip
+    fi;
     widths[OPEN_STEP] = 3;
     begins_batch[0] = true;
     begins_batch[OPEN_STEP + 1] = true;

@@ -99,6 +99,23 @@ TEST(LargeStepRecoveryTest, WaitsForTheOutputEntriesBehindASlowSync) {
   EXPECT_LT(3 * count_expansions(0), 2 * count_expansions(UINT64_MAX));
 }
 
+TEST(LargeStepRecoveryTest, ReplayOnAllMembersReadsEachStepsSourcesInTheRoundBefore) {
+  Scenario scenario = create_scenario_without_checkpoints(5);
+  scenario.tuning.conversion_depth = 20;
+  scenario.tuning.has_small_bands = true;
+  scenario.tuning.min_cut_key_count = 1;
+  scenario.tuning.run_memory_bytes = 20'000;
+  scenario.tuning.large_step_key_count = 0;
+  RunningJob job(scenario, kLossDepth);
+  job.simulator.crash_node(3);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.pipeline_sources") > 150; }, 60s));
+  job.simulator.crash_node(1);
+  EXPECT_EQ(job.verify_result(0).recoveries, 2);
+  EXPECT_EQ(job.count_probes("engine.collect_later_batch"), 0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+}
+
 TEST(LargeStepRecoveryTest, CheckpointAfterTheReplayIsASeed) {
   Scenario scenario = create_scenario_without_checkpoints(5);
   scenario.tuning.conversion_depth = 3;

@@ -66,6 +66,12 @@ std::size_t ReplayTable::find_batch_end(std::size_t index) const {
   return index;
 }
 
+// The few members that hold most of the sources would otherwise read while the others wait.
+bool ReplayTable::is_pipelined() const {
+  return std::cmp_equal(plan_.replay_width(), state_.members_size()) &&
+         get_frontier_size(state_) >= context_->node.tuning.large_step_key_count;
+}
+
 std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
                                                            IntervalSet intervals) const {
   OwnedIntervals assignments;
@@ -111,7 +117,16 @@ std::optional<LogEntry> ReplayTable::create_snapshot() const {
 }
 
 RoundPlan ReplayTable::plan_round() {
-  if (phase_ == Phase::kReplay) return step_table_->plan_round();
+  if (phase_ == Phase::kReplay) {
+    RoundPlan plan = step_table_->plan_round();
+    if (!is_pipelined()) return plan;
+    record_probe("engine.pipeline_sources");
+    // The transfers come first, so that their runs travel during the step.
+    std::vector<RoundTask> step_tasks = std::exchange(plan.tasks, {});
+    read_next_sources(plan, step_index_ + 1);
+    std::ranges::move(step_tasks, std::back_inserter(plan.tasks));
+    return plan;
+  }
   report_.Clear();
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
@@ -144,8 +159,14 @@ void ReplayTable::plan_collection(RoundPlan& plan) {
                   {.content = EntryContent{std::exchange(loaded_runs_[index], {})},
                    .owners = build_map(index, intervals_[index])});
   }
+  if (is_pipelined()) return read_next_sources(plan, step_index_);
   for (std::size_t index = step_index_, end = find_batch_end(index); index < end; ++index)
     read_sources(plan, index);
+}
+
+void ReplayTable::read_next_sources(RoundPlan& plan, std::size_t index) {
+  for (; index < get_open_index() && intervals_[index].empty(); ++index) read_sources(plan, index);
+  read_sources(plan, index);
 }
 
 void ReplayTable::read_sources(RoundPlan& plan, std::size_t index) {
@@ -174,7 +195,7 @@ void ReplayTable::read_snapshot(RoundPlan& plan, std::size_t index,
   if (!content.file && is_whole && (stays || phase_ == Phase::kLoad)) {
     const SumList digests = sum_run_digests(content.runs);
     for (const int digest_index : digest_indices)
-      add_sums(*report_.mutable_loaded_digests(), digests, digest_index);
+      add_sums(*get_report().mutable_loaded_digests(), digests, digest_index);
     move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
   } else {
     record_probe("engine.read_snapshot");
@@ -196,14 +217,14 @@ int ReplayTable::get_cut_digest_index() const { return get_cut_error_index() + k
 // whole step, this holds even if another member is lost.
 void ReplayTable::report_expected_content(const LogEntry& cut) {
   for (int offset = 0; offset < kSumsPerStep; ++offset) {
-    add_sum(*report_.mutable_loaded_digests(), get_cut_error_index() + offset,
+    add_sum(*get_report().mutable_loaded_digests(), get_cut_error_index() + offset,
             get_sum(*cut.cut_digests, offset) - get_sum(cut.input_digests, offset));
   }
 }
 
 void ReplayTable::report_seeds(const LogEntry& snapshot, bool is_whole) {
-  report_.set_has_seeds(true);
-  SumList& digests = *report_.mutable_loaded_digests();
+  get_report().set_has_seeds(true);
+  SumList& digests = *get_report().mutable_loaded_digests();
   if (!snapshot.cut_digests || !is_whole || snapshot.header.attempt_id() != state_.attempt_id())
     return add_sum(digests, get_cut_digest_index() + kSumsPerStep, 1);
   for (int offset = 0; offset < kSumsPerStep; ++offset)
@@ -242,7 +263,7 @@ void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
 
 void ReplayTable::read_content(RoundPlan& plan, std::size_t index, Transfer transfer,
                                const IntervalSet& intervals, bool stays) const {
-  const bool knows_owners = phase_ == Phase::kCollect;
+  const bool knows_owners = phase_ != Phase::kLoad;
   transfer.owners = knows_owners ? build_map(index, intervals) : build_own_map(intervals);
   add_transfers(plan, index, std::move(transfer), /*is_routed_later=*/!knows_owners && !stays);
 }
@@ -256,7 +277,8 @@ void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, Transfer tra
 }
 
 void ReplayTable::add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) {
-  if (phase_ == Phase::kReplay) return step_table_->add_run(tag, role, std::move(run));
+  if (phase_ == Phase::kReplay && tag == kNextRoundTag)
+    return step_table_->add_run(tag, role, std::move(run));
   const std::size_t step_count = input_runs_.size();
   if (tag == kNextRoundTag || tag > 2 * step_count) {
     throw CorruptDataError(
@@ -267,13 +289,14 @@ void ReplayTable::add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<Stored
 }
 
 void ReplayTable::add_result(TaskResult& result) {
-  if (phase_ == Phase::kReplay) return step_table_->add_result(result);
+  if (phase_ == Phase::kReplay && result.transferred_runs.empty())
+    return step_table_->add_result(result);
   for (auto& [tag, runs] : result.transferred_runs) {
     for (const RunRole role : kRunRoles) {
       for (auto& run : runs[role]) add_run(tag, role, std::move(run));
     }
   }
-  merge_summary(report_, result.summary);
+  merge_summary(get_report(), result.summary);
 }
 
 void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
@@ -318,7 +341,8 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
     phase_ = Phase::kFinished;
   } else {
     if (phase_ == Phase::kReplay) end_replayed_step(summary);
-    if (phase_ == Phase::kCollect) collected_step_count_ = find_batch_end(step_index_);
+    if (phase_ == Phase::kCollect)
+      collected_step_count_ = is_pipelined() ? intervals_.size() : find_batch_end(step_index_);
     begin_next_step();
   }
 }

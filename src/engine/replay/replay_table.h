@@ -67,12 +67,17 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] bool has_units(std::size_t index) const;
   [[nodiscard]] const Pieces& get_pieces(std::size_t index) const;
   [[nodiscard]] std::size_t find_batch_end(std::size_t index) const;
+  // Returns true if all members run every step. Each round then reads the next one's sources, and
+  // there are no batches. It is constant from the second round on.
+  [[nodiscard]] bool is_pipelined() const;
   // Returns the owners of `intervals` in a step.
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_map(std::size_t index,
                                                               IntervalSet intervals) const;
 
   void plan_load(RoundPlan& plan);
   void plan_collection(RoundPlan& plan);
+  // Reads the sources of the steps from `index` up to the first that has a round.
+  void read_next_sources(RoundPlan& plan, std::size_t index);
   // Does nothing if an earlier round has read them.
   void read_sources(RoundPlan& plan, std::size_t index);
   void read_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
