@@ -28,11 +28,28 @@ with either build. **The slow member of the 8 × 8 run did not recur at this siz
 
 Survivors already kept their tables: their first resumed step builds none, and `BoundCatalog` holds its last entry. From a crash to the joins takes 6 to 20 ms.
 
-FULL_SIZE
+## At full size: 1.18 to 1.25, against a goal of 1.1
+
+`orchard-step`, 75 billion positions, ran on an idle 32-core machine with four threads and 8 GiB per node. One of 8 nodes was killed at the widest depth, after 20 s.
+The earlier release was not timed.
+
+| run | 7 nodes alone, s | with the loss | ratio | replay, s | fullest node, GiB: alone, with the loss | fullest disk, GiB |
+| --- | --: | --: | --: | --: | --- | --- |
+| 1 | 42.3 | 53.0 | 1.25 | 10.3 | 2.2, 2.1 | 2.5, 2.8 |
+| 2 | 41.2 | 49.6 | 1.21 | 5.1 | 1.8, 2.4 | 2.3, 3.2 |
+| 3 | 41.6 | 49.1 | 1.18 | 6.8 | 2.2, 2.1 | 2.6, 2.7 |
+
+The depths after the replay took as long as those before it, apart from three that took up to 1.2 s instead of 0.8. The miss is the replay: it covered 50 depths, because no checkpoint had followed the conversion's,
+and its work alone would take 2.7 s.
+
+- **The sources lie with the lost member's few neighbors,** which read while the others waited. A large replay on all members now reads each step's sources in the round before. That came after these runs.
+  On the tray, the slowest members' CPU time was 5.0 times the mean modeled work, against 4.9 to 5.9 before, so its gain is unproven. It also holds only one step's sources. A failed read in such a round counts as two.
+- **The event thread takes a fifth of a replay's CPU time,** which saturates it beside four compute threads. Scattered units make most products cross members, and loopback neither prunes nor codes them. Not tried: doing both in a replay,
+  and pieces of neighboring units.
 
 ## Replay, checkpoint or a new start
 
-The slowest member's rounds of a replay took 1.5 to 2 times the lost work's share of the original rounds, reading included. `choose_resumption` uses 1.5, so it repeats work once over two thirds of
+With one lost member, a replay took 1.3 to 3.8 times the lost work's share of the original rounds. Larger losses have fewer borders per unit of work. `choose_resumption` uses 1.5, which was not measured for them, so it repeats work once over two thirds of
 it is lost. Three nodes then finish 32 s after losing nine workers at 70%, without a spill; a whole search takes 36 s.
 
 My first version chose by that estimate alone, and failed eight simulated tests. A step without log entries is guessed at 7/8 of the next one, which made one lost node of 64 look like 60% of a small
