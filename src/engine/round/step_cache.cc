@@ -61,9 +61,18 @@ bool StepCache::has_same_input(const RunTable& runs) const {
 // equivalent products, and passes the private runs on as the older depth.
 bool StepCache::adopt_seeds(const RunTable& runs) {
   const RunList& seeds = results_.output[kPreviousRole];
-  const auto candidates = collect_addresses(runs[kCandidateRole]);
-  const auto is_candidate = [&](const auto& seed) { return candidates.contains(seed.get()); };
-  if (seeds.empty() || !std::ranges::all_of(seeds, is_candidate)) return false;
+  const auto seed_addresses = collect_addresses(seeds);
+  std::size_t seed_count = 0;
+  for (const RunRole role : kStepInputRoles) {
+    for (const auto& run : runs[role]) {
+      if (role == kCandidateRole && seed_addresses.contains(run.get())) {
+        ++seed_count;
+      } else if (role != kPrivateRole && has_chunk_in(*run->get_index(), results_.intervals)) {
+        return false;  // A task has finished after the cut.
+      }
+    }
+  }
+  if (seeds.empty() || seed_count < seeds.size()) return false;
   const IntervalSet other_intervals = subtract_intervals(IntervalSet(1), results_.intervals);
   RunList older_runs;
   KeyDigest older_digest;
