@@ -59,6 +59,8 @@ at once. A resize appends one for the new hosts, and each node presents the firs
 - One of 1,500 seeds formed a second cluster from two wiped removed nodes and one that had been down throughout the move. The
   nodes cannot refuse that, because the guarantees promise a start after the loss of two of three disks. The command therefore
   writes a marker into each removed data directory that it can reach, and so does a node that learns of its removal.
+- The step to the joint phase first needed only a ready majority of the new nodes. In one of 400 seeds, the staying nodes were that
+  majority, and one of them failed: the joining ones then had too few sources to catch up. The step now awaits each one that answers.
 - A node that has handed its searches over starts no further one, so an interrupted resize would have stalled its queue. It now
   reports itself unready.
 - Members took the exchange grid from the larger of the driver's roster and their own node count at their start. After a resize,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <numeric>
 
 #include "tests/simulation/large_job.h"
@@ -93,17 +94,38 @@ TEST(ResizedSearchTest, QueuedJobsOfADrainedNodeEndAlthoughTheResizeIsInterrupte
   EXPECT_FALSE(job.cluster.get_service(1).get_cluster_status().nodes.at(0).is_ready);
 }
 
-TEST(ResizedSearchTest, SearchSurvivesTheLossOfItsDriverInAnyPhase) {
-  for (const ResizePhase phase :
-       {ResizePhase::kJoining, ResizePhase::kJoint, ResizePhase::kLeaving}) {
-    RunningJob job(create_resize_scenario(3, 3));
-    ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration, {3, 4, 5});
+// Each seed draws the sets of nodes, the workers, the representation, and every other one a node
+// that is lost during a phase. NEROLI_RESIZE_SEED selects other seeds, from that one on.
+TEST(ResizedSearchTest, SearchSurvivesTheLossOfANodeInAnyPhase) {
+  const char* const variable = std::getenv("NEROLI_RESIZE_SEED");  // NOLINT(concurrency-mt-unsafe)
+  const std::uint64_t first_seed = variable != nullptr ? std::stoull(variable) : 1;
+  for (std::uint64_t seed = first_seed; seed < first_seed + 20; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    const NodeId old_count = random.draw_integer(3, 6);
+    const NodeId first_id = random.draw_integer(0, old_count);
+    const NodeId end_id = std::max<NodeId>(old_count, first_id + random.draw_integer(3, 5));
+    Scenario scenario =
+        create_resize_scenario(old_count, end_id - old_count, random.draw_integer(0, 2), seed);
+    if (random.draw_boolean(0.5)) scenario.tuning.conversion_depth = random.draw_integer(1, 60);
+    RunningJob job(scenario, random.draw_integer(1, 50));
+    std::vector<NodeId> ids(end_id - first_id);
+    std::iota(ids.begin(), ids.end(), first_id);
+    const bool has_fault = seed % 2 == 0;
+    const auto lost_phase = static_cast<ResizePhase>(random.draw_integer(1, 3));
+    const NodeId lost_id = random.draw_boolean(0.5) ? 0 : random.draw_integer(0, end_id - 1);
+    ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration, ids);
     resize.set_step_hook([&](const Configuration& configuration) {
-      if (configuration.get_phase() == phase) job.simulator.power_off_node(0);
+      if (!has_fault || configuration.get_phase() != lost_phase) return true;
+      job.simulator.schedule_action(random.draw_duration(0ms, 100ms),
+                                    [&job, lost_id] { job.simulator.power_off_node(lost_id); });
       return true;
     });
     ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 60s));
-    EXPECT_LE(job.verify_result(3).recoveries, 2);
+    job.simulator.run_for(100ms);
+    const NodeId reader_id = ids.front() != lost_id ? ids.front() : ids.back();
+    job.verify_result(reader_id);
+    if (!has_fault) verify_result_without_recovery(job, reader_id);
   }
 }
 

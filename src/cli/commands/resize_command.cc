@@ -198,11 +198,11 @@ class ResizeCommand {
     save_launch_settings(cluster_.directory, settings);
   }
 
-  // Returns once each joining node has caught up, or has failed after its start.
+  // A joint resize continues without those that do not start.
   void start_joining_nodes() {
     if (std::exchange(has_started_nodes_, true)) return;
     const ClusterConfig& config = get_config();
-    std::vector<NodeId> node_ids = list_changed_ids(config, NodeChange::kJoins);
+    const std::vector<NodeId> node_ids = list_changed_ids(config, NodeChange::kJoins);
     const bool is_joint = config.phase == ResizePhase::kJoint;
     if (!options_.skips_launch) {
       const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster_);
@@ -217,21 +217,7 @@ class ResizeCommand {
       if (!has_started && !is_joint)
         throw client::UnavailableError("some new nodes have not started");
     }
-    if (is_joint) return;
-    if (options_.skips_launch) require_running_nodes(node_ids);
-    const Clock::time_point deadline = Clock::now() + kPhaseTimeout;
-    while (Clock::now() < deadline) {
-      std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
-      std::erase_if(statuses,
-                    [](const NodeStatus& status) { return status.state != NodeState::kUnhealthy; });
-      if (statuses.empty()) return clear_progress();
-      node_ids.resize(statuses.size());
-      std::ranges::transform(statuses, node_ids.begin(), &NodeStatus::id);
-      show_progress(fmt::format("waiting for {} new nodes to copy the jobs", node_ids.size()));
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    }
-    throw client::UnavailableError(fmt::format("node {} has not caught up after {} s",
-                                               fmt::join(node_ids, ", "), kPhaseTimeout.count()));
+    if (options_.skips_launch && !is_joint) require_running_nodes(node_ids);
   }
 
   void require_running_nodes(const std::vector<NodeId>& node_ids) const {

@@ -138,12 +138,23 @@ void Resizer::report_configuration(const Callback& callback) {
                        [=, this] { callback(ResizeStatus{context_.environment.configuration}); });
 }
 
-// Only availability depends on this check: a joint configuration cannot be abandoned.
+// Only availability depends on this check, because a joint configuration cannot be abandoned. A
+// node that is still copying would need ready new nodes too, so every one that answers is awaited.
 void Resizer::check_new_nodes(const ConfigurationPointer& joint, const WaitCallback& on_checked) {
   const std::vector<NodeId> new_ids = joint->list_ids_except(NodeChange::kLeaves);
-  membership_.ping_nodes(new_ids, kResizePingTimeout, [=](const auto& boot_ids) {
-    on_checked(list_missing_voters(list_node_ids(boot_ids), new_ids));
-  });
+  wire::ResizeRequest request;
+  request.mutable_check_readiness();
+  context_.gatherer.gather_replies(
+      {GatherService::kResize, new_ids, request.SerializeAsString(), kResizePingTimeout},
+      [=](const GatherReplies& replies) {
+        std::vector<NodeId> copying_ids = select_replies(replies, /*is_done=*/false);
+        std::erase_if(copying_ids, [&](NodeId id) {
+          return joint->find_node(id)->change != NodeChange::kJoins;
+        });
+        on_checked(copying_ids.empty()
+                       ? list_missing_voters(select_replies(replies, /*is_done=*/true), new_ids)
+                       : copying_ids);
+      });
 }
 
 // This replica merges a majority of the old voters, and a majority of the new ones then merge it.
@@ -254,6 +265,7 @@ void Resizer::handle_request(NodeId origin, const wire::ResizeRequest& request,
     return reply(is_drained_);
   }
   const Replica& replica = context_.replica;
+  if (request.has_check_readiness()) return reply(replica.is_ready());
   if (!request.has_transfer() || !replica.is_ready()) return reply(false);
   const wire::Transfer& transfer = request.transfer();
   merge_replicas(
