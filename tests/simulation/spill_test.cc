@@ -36,6 +36,17 @@ TEST_P(SpillTest, CompactedCandidatesSurviveAWipe) {
   EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
 }
 
+TEST_P(SpillTest, HandoversKeepTheDigestsOfTheCandidates) {
+  RunningJob job(create_spilling_scenario());
+  for (NodeId node_id = 1; node_id < kSpillingNodeCount; ++node_id) {
+    bool has_left = false;
+    job.cluster.get_service(node_id).hand_over_searches([&] { has_left = true; });
+    ASSERT_TRUE(job.simulator.run_until([&] { return has_left; }, 70s));
+  }
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+}
+
 TEST_P(SpillTest, MemberWithASmallDiskGetsALowerTargetAndStaysInTheSearch) {
   Scenario scenario = create_spilling_scenario();
   scenario.options.work_duration = {100ms, 200ms, 0, 200ms};

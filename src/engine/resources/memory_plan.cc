@@ -58,8 +58,8 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
   plan.log_queue_bytes = std::min(available / 24, 256 * kMebibyte);
 
-  plan.task_buffer_bytes =
-      std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes));
+  plan.task_buffer_bytes = std::max<std::uint64_t>(
+      std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes)), 1);
 
   const std::uint64_t bytes_per_thread =
       plan.scratch_bytes + plan.task_bytes + kThreadOverheadBytes;

@@ -52,7 +52,10 @@ class MemberTable final : public RoundTable {
   void add_run(RoutedRunTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
   void add_result(TaskResult& result) override;
   RunList* find_next_candidates() override {
-    return state_.action() == wire::ROUND_ACTION_STEP ? &runs_[kCandidateRole] : nullptr;
+    // A barrier keeps its input, and the digests of that input.
+    const bool writes_runs = state_.action() == wire::ROUND_ACTION_STEP &&
+                             state_.suspension() != wire::SUSPENSION_BARRIER;
+    return writes_runs ? &runs_[kCandidateRole] : nullptr;
   }
   // Adds the member's speed and its offers. Single-task rounds omit it.
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
