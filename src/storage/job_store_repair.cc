@@ -31,12 +31,19 @@ std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
   return path.string() + ".salvaged";
 }
 
+std::filesystem::path get_partial_copy_path(const std::filesystem::path& path) {
+  return path.string() + ".salvaging";
+}
+
+void remove_partial_copy(const std::filesystem::path& path) {
+  remove_existing_file(sqlite::get_log_path(get_partial_copy_path(path)));
+  remove_existing_file(get_partial_copy_path(path));
+}
+
 // Returns the number of jobs.
 std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& unlinked_files,
                                 const std::vector<std::filesystem::path>& previous_paths,
                                 const std::filesystem::path& destination_path) {
-  remove_existing_file(sqlite::get_log_path(destination_path));
-  remove_existing_file(destination_path);
   const sqlite::Database database = open_job_store_file(destination_path);
   JobTable table(database.get());
   // A rollback journal does not write the new pages twice.
@@ -115,7 +122,7 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
 
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
                        const std::vector<std::filesystem::path>& previous_paths) {
-  const std::filesystem::path temporary_path = path.string() + ".salvaging";
+  const std::filesystem::path temporary_path = get_partial_copy_path(path);
   const auto read_stamps = [&] {
     std::vector stamps{StoreFileMonitor::read_stamp(path),
                        StoreFileMonitor::read_stamp(sqlite::get_log_path(path))};
@@ -124,6 +131,7 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
     return stamps;
   };
   try {
+    remove_partial_copy(path);
     const auto stamps = read_stamps();
     const std::size_t job_count =
         copy_intact_records(path, unlinked_files, previous_paths, temporary_path);
@@ -134,7 +142,7 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
     if (read_stamps() != stamps) throw StorageError("another program is modifying its files");
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
-    remove_existing_file(temporary_path);
+    remove_partial_copy(path);
     const std::string message =
         fmt::format("cannot salvage job store {}: {}", path.string(), error.what());
     if (dynamic_cast<const DiskFullError*>(&error) != nullptr) throw DiskFullError(message);
@@ -150,6 +158,8 @@ void rename_corrupt_link_log(const std::filesystem::path& link_path) {
 }
 
 void finish_job_store_salvage(const std::filesystem::path& path) {
+  // It would keep the jobs that are deleted later, and no further salvage need follow.
+  remove_partial_copy(path);
   if (!has_file(get_salvaged_path(path))) return;
   const std::filesystem::path log_path = sqlite::get_log_path(path);
   if (has_file(log_path) && FileDescriptor(log_path, O_RDONLY).get_size() == 0) {

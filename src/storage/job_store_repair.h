@@ -27,7 +27,8 @@ void rename_corrupt_link_log(const std::filesystem::path& link_path);
 // deleted, or if the disk is still too full.
 bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& unlinked_files);
 
-// Completes a salvage_job_store that was interrupted after it had copied the records, if any.
+// Completes a salvage_job_store that was interrupted after it had copied the records, or removes
+// the partial copy of one that was interrupted earlier.
 void finish_job_store_salvage(const std::filesystem::path& path);
 
 // Returns true if a store that was set aside is in the directory of `path`.

@@ -731,6 +731,15 @@ TEST_F(SqliteRecordStoreTest, CompletesASalvageThatACrashHasInterrupted) {
   EXPECT_EQ(read_file(get_path(".corrupt")), "damaged");
 }
 
+TEST_F(SqliteRecordStoreTest, RemovesThePartialCopyOfASalvageThatIsNotRepeated) {
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  std::filesystem::copy_file(path_, get_path(".salvaging"));
+  std::ofstream(get_path(".salvaging-wal")) << "log";
+  EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), ElementsAre(create_record(1)));
+  EXPECT_FALSE(has_file(get_path(".salvaging")));
+  EXPECT_FALSE(has_file(get_path(".salvaging-wal")));
+}
+
 TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
   const std::vector<StoredRecord> records = create_records(1, 29);
   for (const int error_number : {EIO, ETIMEDOUT}) {
