@@ -84,6 +84,16 @@ class ClientTest(CommandTest):
         self.assertEqual((deletion["id"], deletion["unconfirmed_nodes"]), (job_id, []))
         self.assert_refused(410, self.client.get_job, job_id)
 
+    def test_submission_waits_longer_than_the_response_timeout(self):
+        client = neroli.Client.from_config(self.config, retry_timeout=0)
+        job = client.submit_job(LARGE_PUZZLE, wait=3.5)
+        self.assertIn(job["state"], ("queued", "running"))
+
+    def test_timeout_of_a_wait_applies_without_a_majority(self):
+        job_id = self.client.submit_job(SMALL_PUZZLE)["id"]
+        self.run_cluster("down")
+        self.assertRaises(TimeoutError, self.client.wait_for_job, job_id, timeout=0)
+
     def test_reports_refusals(self):
         self.assert_refused(400, self.client.submit_job, "start = 3")
         self.assert_refused(400, self.client.submit_job, SMALL_PUZZLE, colour="red")

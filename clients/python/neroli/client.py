@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from .errors import UnavailableError
-from .failover import FailoverTransport
+from .failover import INITIAL_RESPONSE_TIMEOUT_SECONDS, FailoverTransport
 from .replies import Deletion, Job
 
 OptionValue = str | int | float | bool | None
@@ -64,7 +64,10 @@ class Client:
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> "Client":
         """Reads a cluster.toml, by default $NEROLI_CONFIG, and the files that it names."""
-        config_path = Path(path or os.environ["NEROLI_CONFIG"])
+        path = path or os.environ.get("NEROLI_CONFIG")
+        if not path:
+            raise ValueError("pass the path of a cluster.toml, or set NEROLI_CONFIG")
+        config_path = Path(path)
         config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
         if token is None:
             token_path = config_path.parent / config.get("token_file", "token")
@@ -80,12 +83,14 @@ class Client:
         puzzle: Path | str | Mapping[str, Any],
         *,
         idempotency_key: str | None = None,
+        wait: float | None = None,
         **options: OptionValue,
     ) -> Job:
         """Submits a file, the text of one, or a native puzzle, and returns the accepted job.
 
         `options` are the query parameters of POST /v1/jobs, such as `solution_only=True`. The same
-        `idempotency_key`, puzzle and options give the same job; the default is a new key.
+        `idempotency_key`, puzzle and options give the same job; the default is a new key. The
+        reply comes once the job has ended, or after `wait` seconds.
         """
         content_type = "text/plain"
         if isinstance(puzzle, Path):
@@ -97,23 +102,36 @@ class Client:
         key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
         # http.client writes a header as Latin-1, and a node reads it as UTF-8.
         headers = {"Content-Type": content_type, "Idempotency-Key": key.encode().decode("latin-1")}
-        target = format_target("/v1/jobs", options)
+        target = format_target("/v1/jobs", {**options, "wait": wait})
         try:
-            return cast(Job, self._transport.send_request("POST", target, "state", body, headers))
+            job: Job = self._transport.send_request(
+                "POST", target, "state", body, headers, server_wait=max(0, wait or 0)
+            )
         except UnavailableError as error:
             error.idempotency_key = key
             raise
+        return job
 
     def get_job(self, job_id: str) -> Job:
         return cast(Job, self._transport.send_request("GET", format_job_path(job_id), "state"))
 
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
-        """Returns the job once it is complete, cancelled or failed, or raises TimeoutError."""
+        """Returns the job once it is complete, cancelled or failed, or raises TimeoutError.
+
+        A node that hangs can delay that error by 3 s.
+        """
         deadline = time.monotonic() + timeout
         while True:
-            wait = round(max(0, min(LONG_POLL_SECONDS, deadline - time.monotonic())), 3)
+            remaining_seconds = max(0, deadline - time.monotonic())
+            wait = round(min(LONG_POLL_SECONDS, remaining_seconds), 3)
             target = format_target(format_job_path(job_id), {"wait": wait})
-            job: Job = self._transport.send_request("GET", target, "state", server_wait=wait)
+            job: Job = self._transport.send_request(
+                "GET",
+                target,
+                "state",
+                server_wait=wait,
+                timeout=remaining_seconds + INITIAL_RESPONSE_TIMEOUT_SECONDS,
+            )
             if job["state"] not in ("queued", "running"):
                 return job
             if time.monotonic() >= deadline:

@@ -3,6 +3,7 @@
 import http.client
 import ipaddress
 import json
+import math
 import random
 import ssl
 import time
@@ -57,9 +58,14 @@ class FailoverTransport:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
         server_wait: float = 0,
+        timeout: float = math.inf,
     ) -> Any:
-        """Returns the first 2xx reply that has `reply_key`. The request must be idempotent."""
-        deadline = time.monotonic() + self._retry_timeout + server_wait
+        """Returns the first 2xx reply that has `reply_key`. The request must be idempotent.
+
+        A node may delay its reply by `server_wait` seconds. Raises TimeoutError after `timeout`.
+        """
+        deadline = time.monotonic() + timeout
+        retry_deadline = time.monotonic() + self._retry_timeout + server_wait
         attempt_count = min(len(self._endpoints), MAX_ATTEMPTS_PER_PASS)
         response_timeout = INITIAL_RESPONSE_TIMEOUT_SECONDS
         backoff = 0.01
@@ -70,7 +76,12 @@ class FailoverTransport:
             for offset in range(attempt_count):
                 index = (first_index + offset) % len(self._endpoints)
                 host, port = self._endpoints[index]
-                connection = self._create_connection(host, port, response_timeout + server_wait)
+                remaining_seconds = deadline - time.monotonic()
+                if remaining_seconds <= 0:
+                    raise TimeoutError(f"no node has answered within {timeout:.1f} s")
+                connection = self._create_connection(
+                    host, port, min(response_timeout + server_wait, remaining_seconds)
+                )
                 try:
                     connection.request(
                         method, target, body, {**self._authorization, **(headers or {})}
@@ -97,7 +108,7 @@ class FailoverTransport:
                 self._endpoint_index = (index + 1) % len(self._endpoints)
             if 2 * len(refusals) > attempt_count:
                 raise refusals[0]
-            if time.monotonic() >= deadline:
+            if time.monotonic() >= retry_deadline:
                 failure = node_failure or connection_failure
                 raise UnavailableError(f"the cluster is unavailable ({failure})")
             time.sleep(backoff)
