@@ -23,12 +23,12 @@ let viewController = new AbortController();
 function showRoute() {
   viewController.abort();
   viewController = new AbortController();
+  document.title = "neroli";
   if (getElement("workspace").hidden) return;
 
   const { pattern, viewId, watch } = ROUTES.find((route) => route.pattern.test(location.hash));
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== viewId;
   getElement("play-dialog").close();
-  document.title = "neroli";
   scrollTo(0, 0);
   watch?.(viewController.signal, location.hash.match(pattern)[1]);
   watchJobList(viewController.signal);

@@ -1,7 +1,7 @@
 """What the page shows to a designer and to a reader."""
 
 from page_case import PageTest
-from support import LARGE_PUZZLE, run_tests
+from support import HUARONG_DAO, LARGE_PUZZLE, run_tests
 
 
 class RolesTest(PageTest):
@@ -31,6 +31,15 @@ class RolesTest(PageTest):
         self.open_editor()
         browser.find_visible("#play-design")
         self.assertEqual(browser.get_text("#submit-puzzle"), "")
+
+    def test_revocation_removes_the_name_of_the_job_from_the_title(self):
+        [job_id] = self.submit_files(HUARONG_DAO)
+        self.switch_token("rita", "reader")
+        self.open_job(job_id)
+        self.assertIn("uarong", self.browser.driver.title)
+        self.run_neroli("cluster", "revoke-token", "rita", "--dir", self.config_path.parent)
+        self.browser.wait_for_text("#token-error", "rejected")
+        self.assertEqual(self.browser.driver.title, "neroli")
 
 
 if __name__ == "__main__":

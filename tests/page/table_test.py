@@ -23,6 +23,16 @@ class TableTest(PageTest):
     def open_table(self, query):
         self.browser.run_script("location.hash = arguments[0]", f"#/table?{query}")
 
+    def test_deleted_job_of_a_pack_is_no_error(self):
+        self.browser.paste_text("#puzzle-text", LOTS.read_text())
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "3 of 3 complete")
+        self.run_neroli("delete", self.list_jobs()[0]["id"], "--config", self.config_path)
+        self.browser.driver.refresh()
+        self.browser.wait_for_text("#table-summary", "2 of 3 complete")
+        self.assertEqual(self.browser.get_text("#table-summary"), "2 of 3 complete")
+        self.assertCountEqual(self.get_column("State"), ["complete", "complete", "deleted"])
+
     def test_pack_is_solved_into_a_sortable_table(self):
         browser = self.browser
         browser.paste_text("#puzzle-text", LOTS.read_text() + "A" * 36)

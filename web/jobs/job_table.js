@@ -26,7 +26,9 @@ let table = null; // {name, rows, filter, isTruncated}; a pack has no filter.
 let ordering = null; // {column, isDescending}, or null for the order of table.rows.
 
 const listActiveRows = () =>
-  table.rows.filter(({ job, error }) => !error && (!job || isActiveJob(job)));
+  table.rows.filter(
+    ({ job, error, isDeleted }) => !error && !isDeleted && (!job || isActiveJob(job)),
+  );
 
 // Returns a function from one of `jobs` to its index in the order of submission. Jobs of one batch
 // can have the same `submitted_at`, so only the node's default order, newest first, tells that.
@@ -133,8 +135,9 @@ export function watchJobTable(signal, query) {
       rows.map((row) => row.id),
       signal,
     );
-    replies.forEach(({ job, error }, index) => {
-      Object.assign(rows[index], { job, error: error?.message });
+    replies.forEach(({ status, job, error }, index) => {
+      const isDeleted = status === 410;
+      Object.assign(rows[index], { job, isDeleted, error: isDeleted ? undefined : error?.message });
     });
     updateText(getElement("table-request-error"), "");
     showTable();

@@ -1,5 +1,5 @@
-// The columns of the job table. A row is {line, id, job, error, submissionIndex, duplicatedJob},
-// each optional.
+// The columns of the job table. A row is {line, id, job, error, isDeleted, submissionIndex,
+// duplicatedJob}, each optional.
 
 import { createBadge, createElement } from "../common/dom.js";
 import { formatCount, formatTime } from "../common/format.js";
@@ -24,7 +24,8 @@ export const COLUMNS = [
   { title: "Name", getValue: ({ job }) => job?.name, format: (_, { job }) => createJobLink(job) },
   {
     title: "State",
-    getValue: ({ job, error }) => job?.state ?? (error && "invalid"),
+    getValue: ({ job, error, isDeleted }) =>
+      isDeleted ? "deleted" : (job?.state ?? (error && "invalid")),
     format: createBadge,
   },
   { title: "Metric", getValue: ({ job }) => job?.metric },
