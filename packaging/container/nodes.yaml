@@ -12,6 +12,16 @@ spec:
     - {name: peer, port: 7400}
     - {name: https, port: 7401}
 ---
+# The backend of an ingress. Unlike the service above, it has only the nodes that are ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: neroli-api
+spec:
+  selector: {app.kubernetes.io/name: neroli, app.kubernetes.io/component: node}
+  ports:
+    - {name: https, port: 7401, appProtocol: https}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
