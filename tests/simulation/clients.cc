@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
+#include <array>
 #include <type_traits>
 
 #include "jobs/job_record.h"
@@ -11,6 +11,8 @@
 
 namespace neroli::simulation {
 namespace {
+
+constexpr std::array kOwners{"", "alice", "bob"};
 
 const Job& get_deleted_job() {
   static const Job kJob = [] {
@@ -87,6 +89,8 @@ void Clients::send_random_request(NodeId node_id) {
       random_.draw_boolean(0.5) ? jobs_.size() - 1 : random_.draw_integer(0, jobs_.size() - 1);
   if (random_.draw_boolean(jobs_[index].reported_state == RecordState::kAbsent ? 0.5 : 0.1)) {
     submit_jobs(node_id, {index});
+  } else if (scenario_.has_owners && random_.draw_boolean(0.05)) {
+    request_foreign_job(node_id, index);
   } else if (scenario_.deletes_jobs && random_.draw_boolean(0.03)) {
     delete_jobs(node_id, random_.draw_boolean(0.8) ? JobIndices{index} : JobIndices{});
   } else if (random_.draw_boolean(0.01)) {
@@ -102,7 +106,7 @@ void Clients::send_random_request(NodeId node_id) {
 
 std::size_t Clients::create_job() {
   const std::size_t index = jobs_.size();
-  const bool repeats_puzzle = index > 0 && random_.draw_boolean(0.1);
+  const bool repeats_puzzle = index > 0 && random_.draw_boolean(scenario_.has_owners ? 0.5 : 0.1);
   // Only a long solution leaves time to lose a retained depth before the trace reads it.
   const bool loses_logs = std::ranges::count(scenario_.fault_kinds, FaultKind::kLogLoss) > 0;
   const auto draw = loses_logs && random_.draw_boolean(0.5) ? draw_deep_puzzle : draw_puzzle;
@@ -112,6 +116,7 @@ std::size_t Clients::create_job() {
                            .idempotency_key = std::to_string(index),
                            .options = {.find_hardest_start = random_.draw_boolean(0.2),
                                        .force = random_.draw_boolean(0.5)}};
+  if (scenario_.has_owners) submission.owner = random_.draw_element(kOwners);
   if (index % 2 == 0) submission.wait_timeout = std::chrono::seconds(1);
   if (random_.draw_boolean(0.1)) {
     const std::uint64_t count = puzzle.result.reachable_positions;
@@ -173,6 +178,11 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
                     reply && reply->driver_id ? static_cast<int>(*reply->driver_id) : -1,
                     reply && reply->progress ? reply->progress->depth_histogram.size() : 0,
                     reply ? reply->waiting_reason : "");
+      const auto source =
+          reply ? std::ranges::find(jobs_, reply->reused_job_id, &TrackedJob::id) : jobs_.end();
+      cluster_.expect_true(
+          source == jobs_.end() || source->submission.owner == job.submission.owner,
+          "privacy: {} reuses the result of another owner", job.submission.name);
       check_reply(cluster_, is_fault_free, job, states_at_request[position], reply);
     }
   };
@@ -184,44 +194,58 @@ void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
     TrackedJob& job = jobs_[index];
     submissions.push_back(job.submission);
   }
-  cluster_.get_service(node_id).submit_jobs(
-      std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
-      start_request<std::vector<Job>>(node_id, indices, [](const auto& jobs, std::size_t position) {
-        return &jobs.at(position);
-      }));
+  select_access(node_id, indices)
+      .submit_jobs(std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
+                   start_request<std::vector<Job>>(
+                       node_id, indices,
+                       [](const auto& jobs, std::size_t position) { return &jobs.at(position); }));
 }
 
 void Clients::read_jobs(NodeId node_id, const JobIndices& indices, Duration wait_timeout) {
   std::vector<std::string> ids;
   for (const std::size_t index : indices) ids.push_back(jobs_[index].id);
-  cluster_.get_service(node_id).get_jobs(
-      std::move(ids), wait_timeout,
-      start_request<std::vector<std::optional<Job>>>(
-          node_id, indices, [](const auto& jobs, std::size_t position) {
-            return jobs.at(position) ? &*jobs[position] : nullptr;
-          }));
+  select_access(node_id, indices)
+      .get_jobs(std::move(ids), wait_timeout,
+                start_request<std::vector<std::optional<Job>>>(
+                    node_id, indices, [](const auto& jobs, std::size_t position) {
+                      return jobs.at(position) ? &*jobs[position] : nullptr;
+                    }));
 }
 
 void Clients::list_jobs(NodeId node_id) {
-  cluster_.get_service(node_id).list_jobs(
-      {}, "", kMaxPageSize, /*max_bytes=*/SIZE_MAX,
-      start_request<JobPage>(
-          node_id, list_job_indices(), [this](const JobPage& page, std::size_t index) {
-            const auto job = std::ranges::find(page.jobs, jobs_[index].id, &Job::id);
-            return job == page.jobs.end() ? nullptr : &*job;
-          }));
+  const std::string owner = scenario_.has_owners ? random_.draw_element(kOwners) : "";
+  const JobIndices indices = list_job_indices(owner);
+  const auto check_states = start_request<JobPage>(
+      node_id, indices, [=, this](const JobPage& page, std::size_t position) {
+        const auto job = std::ranges::find(page.jobs, jobs_[indices[position]].id, &Job::id);
+        return job == page.jobs.end() ? nullptr : &*job;
+      });
+  const auto check_page = [=, this](const ServiceResult<JobPage>& result) {
+    check_states(result);
+    const auto* page = std::get_if<JobPage>(&result);
+    if (page == nullptr || owner.empty()) return;
+    for (const Job& job : page->jobs) {
+      const auto tracked = std::ranges::find(jobs_, job.id, &TrackedJob::id);
+      cluster_.expect_true(tracked != jobs_.end() && tracked->submission.owner == owner,
+                           "privacy: the list of {} has {}", owner, job.name);
+    }
+  };
+  JobService& service = cluster_.get_service(node_id);
+  (owner.empty() ? service : service.get_owner_access(owner))
+      .list_jobs({}, "", kMaxPageSize, /*max_bytes=*/SIZE_MAX, check_page);
 }
 
 void Clients::cancel_job(NodeId node_id, std::size_t index) {
   spdlog::info("CLIENT cancels {} on node {}", jobs_[index].submission.name, node_id);
   jobs_[index].is_cancellation_requested = true;
-  cluster_.get_service(node_id).cancel_job(
-      jobs_[index].id,
-      start_request<Job>(node_id, {index}, [this](const Job& job, std::size_t /*position*/) {
-        cluster_.expect_true(job.has_ended(), "state: {} has not ended after its cancellation",
-                             job.name);
-        return &job;
-      }));
+  select_access(node_id, {index})
+      .cancel_job(
+          jobs_[index].id,
+          start_request<Job>(node_id, {index}, [this](const Job& job, std::size_t /*position*/) {
+            cluster_.expect_true(job.has_ended(), "state: {} has not ended after its cancellation",
+                                 job.name);
+            return &job;
+          }));
 }
 
 void Clients::delete_jobs(NodeId node_id, const JobIndices& indices) {
@@ -239,19 +263,20 @@ void Clients::delete_jobs(NodeId node_id, const JobIndices& indices) {
       start_request<Deletion>(node_id, indices, [](const Deletion& deletion, std::size_t position) {
         return deletion.is_deleted.at(position) ? &get_deleted_job() : nullptr;
       });
-  cluster_.get_service(node_id).delete_jobs(
-      ids, /*max_bytes=*/SIZE_MAX,
-      [=, this, boot_ids = list_boot_ids(cluster_),
-       request_time = cluster_.simulator.get_time()](const ServiceResult<Deletion>& result) {
-        check_states(result);
-        const auto* deletion = std::get_if<Deletion>(&result);
-        if (deletion == nullptr || std::ranges::count(deletion->is_deleted, false) > 0) return;
-        cluster_.expect_true(
-            !scenario_.fault_kinds.empty() || deletion->unconfirmed_node_ids.empty(),
-            "deletion: a node does not confirm without a fault");
-        for (const std::size_t index : covered_indices)
-          record_confirmations(cluster_, *deletion, boot_ids, request_time, jobs_[index]);
-      });
+  select_access(node_id, indices)
+      .delete_jobs(
+          ids, /*max_bytes=*/SIZE_MAX,
+          [=, this, boot_ids = list_boot_ids(cluster_),
+           request_time = cluster_.simulator.get_time()](const ServiceResult<Deletion>& result) {
+            check_states(result);
+            const auto* deletion = std::get_if<Deletion>(&result);
+            if (deletion == nullptr || std::ranges::count(deletion->is_deleted, false) > 0) return;
+            cluster_.expect_true(
+                !scenario_.fault_kinds.empty() || deletion->unconfirmed_node_ids.empty(),
+                "deletion: a node does not confirm without a fault");
+            for (const std::size_t index : covered_indices)
+              record_confirmations(cluster_, *deletion, boot_ids, request_time, jobs_[index]);
+          });
 }
 
 // Imports the unfinished job from a backup of another cluster.
@@ -262,6 +287,7 @@ void Clients::import_job(NodeId node_id, std::size_t index) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_job_id(job.submission)));
   fields.set_name(job.submission.name);
+  fields.set_owner(job.submission.owner);
   fields.set_canonical_puzzle(job.submission.canonical_puzzle);
   encode_options(job.submission.options, fields);
   fields.set_driver_id(random_.draw_integer(0, 2 * cluster_.get_node_count()));
@@ -275,10 +301,41 @@ void Clients::import_job(NodeId node_id, std::size_t index) {
       });
 }
 
-Clients::JobIndices Clients::list_job_indices() const {
-  JobIndices indices(jobs_.size());
-  std::iota(indices.begin(), indices.end(), 0);
+// check_reply reports a cancellation or deletion that takes effect.
+void Clients::request_foreign_job(NodeId node_id, std::size_t index) {
+  const TrackedJob& job = jobs_[index];
+  const auto expect_absence = [this, &job](const auto& result) {
+    const auto* error = std::get_if<ServiceError>(&result);
+    cluster_.expect_true(error && (error->code == ServiceErrorCode::kNotFound ||
+                                   error->code == ServiceErrorCode::kUnavailable),
+                         "privacy: another owner reaches {}", job.submission.name);
+  };
+  const char* const owner = job.submission.owner == kOwners[1] ? kOwners[2] : kOwners[1];
+  JobAccess& access = cluster_.get_service(node_id).get_owner_access(owner);
+  access.get_job(job.id, 1s, expect_absence);
+  access.cancel_job(job.id, expect_absence);
+  access.resolve_job_id(job.id.substr(0, job.id.size() / 2), expect_absence);
+  access.delete_jobs({job.id}, /*max_bytes=*/SIZE_MAX, [=](const ServiceResult<Deletion>& result) {
+    const auto* deletion = std::get_if<Deletion>(&result);
+    if (deletion == nullptr || deletion->is_deleted.at(0)) expect_absence(result);
+  });
+}
+
+Clients::JobIndices Clients::list_job_indices(const std::string& owner) const {
+  JobIndices indices;
+  for (std::size_t index = 0; index < jobs_.size(); ++index) {
+    if (owner.empty() || jobs_[index].submission.owner == owner) indices.push_back(index);
+  }
   return indices;
+}
+
+JobAccess& Clients::select_access(NodeId node_id, const JobIndices& indices) {
+  JobService& service = cluster_.get_service(node_id);
+  const std::string owner = indices.empty() ? "" : jobs_[indices.front()].submission.owner;
+  const bool has_one_owner = std::ranges::all_of(
+      indices, [&](std::size_t index) { return jobs_[index].submission.owner == owner; });
+  if (owner.empty() || !has_one_owner || random_.draw_boolean(0.2)) return service;
+  return service.get_owner_access(owner);
 }
 
 }  // namespace neroli::simulation

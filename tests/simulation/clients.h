@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "tests/simulation/promise_checker.h"
@@ -48,7 +49,12 @@ class Clients {
   // Without indices, it asks for the confirmation of all earlier deletions.
   void delete_jobs(NodeId node_id, const JobIndices& indices);
   void import_job(NodeId node_id, std::size_t index);
-  [[nodiscard]] JobIndices list_job_indices() const;
+  // Reads, cancels and deletes the job as a designer who does not own it.
+  void request_foreign_job(NodeId node_id, std::size_t index);
+  // Without an `owner`, returns the indices of all jobs.
+  [[nodiscard]] JobIndices list_job_indices(const std::string& owner = {}) const;
+  // Returns that of an admin, or for most requests that of the one designer who owns the jobs.
+  [[nodiscard]] JobAccess& select_access(NodeId node_id, const JobIndices& indices);
 
   // Returns the callback of a request about `indices`.
   template <typename Value>

@@ -70,6 +70,7 @@ struct Scenario {
   Duration workload_duration{};
   bool imports_conflicting_results = false;
   bool deletes_jobs = false;
+  bool has_owners = false;            // Two designers submit two thirds of the jobs.
   bool has_bounded_searches = false;  // Jobs force them, or change to them.
 
   // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.
