@@ -34,11 +34,7 @@ void ExclusionList::record_failure(const wire::Failure& failure) {
   if (is_link_failure(failure)) {
     for (const NodeId node_id :
          record_failed_links({{failure.reporter_id(), failure.suspect_id()}})) {
-      // A crashed process is soon replaced, and until then no invitation waits for it.
-      NodeHistory& history = histories_[node_id];
-      if (failure.cause() == wire::FAILURE_CAUSE_REFUSAL) {
-        history.excluded_until -= (history.excluded_until - history.suspicion_time) * 31 / 32;
-      }
+      if (failure.cause() == wire::FAILURE_CAUSE_REFUSAL) record_refusal(node_id);
     }
   } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
              failure.cause() != wire::FAILURE_CAUSE_MISMATCH && !is_read_error(failure) &&
@@ -47,6 +43,11 @@ void ExclusionList::record_failure(const wire::Failure& failure) {
     NodeHistory& history = add_suspicion(failure.suspect_id());
     if (history.suspicion_count > 1) start_exclusion(history);
   }
+}
+
+void ExclusionList::record_refusal(NodeId node_id) {
+  NodeHistory& history = histories_[node_id];
+  history.excluded_until -= (history.excluded_until - history.suspicion_time) * 31 / 32;
 }
 
 // A greedy vertex cover.

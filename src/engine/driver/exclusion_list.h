@@ -34,6 +34,9 @@ class ExclusionList {
   // driver or one of `member_ids`.
   std::set<NodeId> record_failed_links(std::vector<FailedLink> links,
                                        const std::vector<NodeId>& member_ids = {});
+  // Shortens the exclusion of a node that refuses connections: a crashed process is soon replaced,
+  // and until then no invitation waits for it.
+  void record_refusal(NodeId node_id);
   void record_passed_link_check(NodeId node_id);
   // A changed `boot_id` clears the node's failed links.
   void record_boot_id(NodeId node_id, BootId boot_id);

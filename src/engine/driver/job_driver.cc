@@ -191,6 +191,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
 
   if (state.suspension() == wire::SUSPENSION_COMPLETE) {
     record_probe("engine.handover");
+    join_policy_.begin_outage(environment_.clock->get_time());
     schedule_recovery({});
     return true;
   }

@@ -42,6 +42,9 @@ void JobDriver::recover_from_failure(const wire::Failure& failure) {
                state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
   if (is_corruption(failure)) record_probe("engine.recover_from_corruption");
   exclusions_.record_failure(failure);
+  if (!environment_.configuration->contains(failure.suspect_id()))
+    add_sum(node_.get_counters(request_.job_id)->pending, kWorkerFailureCounter, 1);
+  join_policy_.begin_outage(environment_.clock->get_time());
   const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
   if (response.requests_driver_change) request_driver_change();
   schedule_recovery(response.retry_delay);
@@ -312,7 +315,6 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
 void JobDriver::start_replay(const wire::Join& join) {
   record_probe("engine.start_replay");
   recovery_time_ = environment_.clock->get_time();
-  join_policy_.begin_resumption(recovery_time_);
   start_stall_detector();
   wire::SearchCall call;
   call.set_job_id(request_.job_id);

@@ -37,7 +37,7 @@ std::vector<NodeId> JobDriver::select_machines() {
   const auto is_node = [this](NodeId node_id) {
     return environment_.configuration->contains(node_id);
   };
-  std::vector<NodeId> worker_ids = host_.list_live_nodes();
+  std::vector<NodeId> worker_ids = list_reachable_nodes();
   std::erase_if(worker_ids, is_node);
   join_policy_.observe_workers(std::move(worker_ids), environment_.clock->get_time());
 

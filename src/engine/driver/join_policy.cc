@@ -43,7 +43,7 @@ void JoinPolicy::add_round(const wire::SearchState& state, Duration elapsed, Tim
 }
 
 // A longer gap since the last round is a wait for something else than the failure's detection.
-void JoinPolicy::begin_resumption(TimePoint now) {
+void JoinPolicy::begin_outage(TimePoint now) {
   if (outage_start_time_) end_outage(now);
   outage_start_time_ = std::max(round_end_time_.value_or(now), now - 2 * tuning_.silence_timeout);
 }
@@ -90,8 +90,13 @@ double JoinPolicy::estimate_max_width() const {
   if (departure_count_ == 0) return kMaxWorkerCount;
   const double lifetime_seconds = worker_seconds_ / static_cast<double>(departure_count_);
   const double setup_seconds = estimate_setup_seconds(width_ + 1);
-  const double outage_seconds =
-      outage_count_ == 0 ? setup_seconds : outage_seconds_ / static_cast<double>(outage_count_);
+  // An outage that has not ended takes at least a set-up longer.
+  double outage_seconds = setup_seconds;
+  if (outage_count_ > 0) {
+    outage_seconds = outage_seconds_ / static_cast<double>(outage_count_);
+  } else if (outage_start_time_) {
+    outage_seconds += convert_to_seconds(observation_time_ - *outage_start_time_);
+  }
   constexpr double kMinCostSeconds = 0.001;
   return std::min<double>(
       kEfficiency * lifetime_seconds / std::max(outage_seconds + setup_seconds, kMinCostSeconds),

@@ -19,8 +19,8 @@ class JoinPolicy {
 
   // `state` is the state after a round that took `elapsed`.
   void add_round(const wire::SearchState& state, Duration elapsed, TimePoint now);
-  // The members start to resume the search, after a failure or a handover.
-  void begin_resumption(TimePoint now);
+  // A failure or a handover has ended the attempt.
+  void begin_outage(TimePoint now);
   // `worker_ids` are all live workers, whether they are members or not.
   void observe_workers(std::vector<NodeId> worker_ids, TimePoint now);
 
@@ -50,7 +50,7 @@ class JoinPolicy {
   double round_seconds_ = 0;  // A moving average.
   std::optional<TimePoint> round_end_time_;
 
-  std::optional<TimePoint> outage_start_time_;  // Until the first round after a resumption ends.
+  std::optional<TimePoint> outage_start_time_;  // Until the next timed round ends.
   double outage_seconds_ = 0;
   std::uint64_t outage_count_ = 0;
 

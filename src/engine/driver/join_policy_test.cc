@@ -42,7 +42,7 @@ class JoinPolicyTest : public testing::Test {
     worker_ids_.push_back(worker_ids_.back() + 1);
     worker_ids_.erase(worker_ids_.begin());
     policy_.observe_workers(worker_ids_, now_);
-    policy_.begin_resumption(now_);
+    policy_.begin_outage(now_);
     run_rounds(1, outage);
   }
 

@@ -174,6 +174,10 @@ void MemberSelector::remove_unreachable_nodes(Invitation& invitation,
   if (links.empty()) return;
   const std::set<NodeId> excluded_ids =
       exclusions_.record_failed_links(links, invitation.member_ids);
+  for (const NodeId node_id : excluded_ids) {
+    if (!replies.contains(node_id) && node_.has_just_disconnected(node_id))
+      exclusions_.record_refusal(node_id);
+  }
   spdlog::warn("job {}: leaving out nodes [{}] for their failed links", invite_call_.job_id(),
                fmt::join(excluded_ids, " "));
   std::erase_if(invitation.node_ids, [&](NodeId id) { return excluded_ids.contains(id); });

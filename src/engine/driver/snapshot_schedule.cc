@@ -123,7 +123,9 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   const TimePoint now = environment_.clock->get_time();
   const Duration search_time = std::max(now - start_time_, get_search_time(state));
   const Seconds unsaved_time = now - checkpoint_time_;
-  const std::uint64_t recovery_count = get_sum(state.counters(), kRecoveryCounter);
+  std::uint64_t recovery_count = get_sum(state.counters(), kRecoveryCounter);
+  if (worker_count_ == 0)
+    recovery_count -= std::min(recovery_count, get_sum(state.counters(), kWorkerFailureCounter));
   const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
   const Seconds cost = estimate_checkpoint_cost(state);
   const double replay_share = estimate_replay_share(state);

@@ -152,7 +152,7 @@ void CopySender::start_transfers() {
       unconfirmed_keys_.erase(key);
       holder_ids_.erase(key);
     }
-    if (!entry || receivers.empty() || active_keys.contains(key)) continue;
+    if (!entry || receivers.empty() || active_keys.contains(key) || log_->is_copy_deferred(key)) continue;
     const NodeId first_id =
         (neighbors.empty() || log_->needs_copy_on_node(entry->header) ? receivers : neighbors)
             .front();

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxWriteBatchSize = std::size_t{1} << 20;
 // Smaller entries are deferred, and freed on the event thread.
 constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
 constexpr int kSyncsPerSnapshotInterval = 4;
+// The copy of a smaller checkpoint does not wait for its write, or behind the sync that follows.
+constexpr std::uint64_t kMinDeferredCopyBytes = std::uint64_t{64} << 20;
 // The output entries before the checkpoint help only if both copies of a part of it are lost, and
 // only as a whole.
 constexpr std::uint64_t kMaxOldOutputBytes = std::uint64_t{512} << 20;
@@ -188,11 +190,16 @@ void SearchLog::write_entry(const EntryPointer& entry, const std::function<void(
         finish_save(key, written);
         completion();
       };
+  if (entry->header.is_checkpoint() && count_content_bytes(entry->content) >= kMinDeferredCopyBytes)
+    unencoded_keys_.insert(key);
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())
       ->finish_entry(
           entry,
-          [this, finish_snapshot](const std::optional<LogEntry>& written) {
+          [this, key, finish_snapshot](const std::optional<LogEntry>& written) {
+            const EntryPointer deferred =
+                unencoded_keys_.erase(key) > 0 ? find_protected_entry(key) : nullptr;
+            if (deferred) handle_protected_entry_(deferred->header);
             sync_files([=] {
               const bool is_durable = written && !written->content.file->has_sync_failed();
               finish_snapshot(is_durable ? written : std::nullopt);

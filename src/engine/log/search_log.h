@@ -75,6 +75,11 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Returns nullptr unless the entry exists and is protected.
   [[nodiscard]] EntryPointer find_protected_entry(const EntryKey& key) const;
 
+  // Returns true while a large checkpoint is being written. A copy of its blocks needs no second
+  // compression, and keeps no runs in memory. The protection handler then runs again.
+  [[nodiscard]] bool is_copy_deferred(const EntryKey& key) const {
+    return unencoded_keys_.contains(key);
+  }
   // Returns true if a copy on a worker does not protect the entry, because this is a worker too.
   [[nodiscard]] bool needs_copy_on_node(const wire::EntryHeader& header) const;
 
@@ -139,6 +144,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   std::map<EntryKey, EntryPointer> entries_;
   std::multiset<EntryKey> damaged_keys_;  // One element per removal.
+  std::set<EntryKey> unencoded_keys_;
   EntryList kept_snapshots_;
   EntryList deferred_entries_;
   std::vector<std::shared_ptr<SegmentFile>> files_;
