@@ -120,6 +120,7 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.clear_pending_checkpoint_step();
   }
   state.set_saves_snapshot(summary.requests_snapshot());
+  state.set_keeps_third_copy(summary.keeps_third_copy());
   state.set_copies_to_nodes(summary.copies_to_nodes());
   if (summary.requests_checkpoint() || state.step() == state.postponed_checkpoint_step() ||
       (state.step() < state.frequent_checkpoint_end() && state.pending_checkpoint_step() == 0))

@@ -13,6 +13,12 @@ Duration get_search_time(const wire::SearchState& state) {
   return std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
 }
 
+std::uint64_t count_node_failures(const wire::SearchState& state) {
+  const std::uint64_t recovery_count = get_sum(state.counters(), kRecoveryCounter);
+  return recovery_count -
+         std::min(recovery_count, get_sum(state.counters(), kWorkerFailureCounter));
+}
+
 // The search is half done on average, and expects one failure more than it has had.
 Seconds estimate_failure_interval(Duration search_time, std::uint64_t failure_count) {
   return 2 * Seconds(search_time) / static_cast<double>(failure_count + 1);
@@ -78,13 +84,12 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
   has_spilled_ = false;
 }
 
-Seconds SnapshotSchedule::estimate_checkpoint_cost(const wire::SearchState& state) const {
+Seconds SnapshotSchedule::estimate_copy_time(const wire::SearchState& state) const {
   const auto timed_bytes = static_cast<double>(get_sum(state.counters(), kTimedCopyByteCounter));
   if (timed_bytes == 0) return {};
   const Seconds timed_duration =
       std::chrono::microseconds(get_sum(state.counters(), kCopyMicrosecondCounter));
-  return compute_copy_cost(timed_duration * (static_cast<double>(snapshot_bytes_) / timed_bytes),
-                           state);
+  return timed_duration * (static_cast<double>(snapshot_bytes_) / timed_bytes);
 }
 
 Duration SnapshotSchedule::estimate_node_copy_time(const wire::SearchState& state) const {
@@ -114,6 +119,18 @@ bool SnapshotSchedule::is_node_checkpoint_due(const wire::SearchState& state) co
          std::min(kMaxIntervalsPerCost * cost, compute_young_interval(cost, failure_time));
 }
 
+// Two copies are lost together if a failure comes before the last one's copies are replaced. Among
+// fewer nodes, that is a loss of their majority.
+bool SnapshotSchedule::needs_third_copy(const wire::SearchState& state) const {
+  constexpr std::size_t kMinNodeCount = 5;
+  constexpr double kMaxRepairsPerFailure = 10;
+  const std::uint64_t failure_count = count_node_failures(state);
+  const Seconds repair_time = tuning_.silence_timeout + estimate_copy_time(state);
+  return environment_.get_node_count() >= kMinNodeCount && failure_count > 2 &&
+         get_search_time(state) <
+             kMaxRepairsPerFailure * static_cast<double>(failure_count) * repair_time;
+}
+
 // Without failures, the intervals grow with the search, so the number of checkpoints is logarithmic
 // in its length. See journal/checkpoint-bytes.md.
 bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
@@ -123,11 +140,10 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   const TimePoint now = environment_.clock->get_time();
   const Duration search_time = std::max(now - start_time_, get_search_time(state));
   const Seconds unsaved_time = now - checkpoint_time_;
-  std::uint64_t recovery_count = get_sum(state.counters(), kRecoveryCounter);
-  if (worker_count_ == 0)
-    recovery_count -= std::min(recovery_count, get_sum(state.counters(), kWorkerFailureCounter));
+  const std::uint64_t recovery_count =
+      worker_count_ == 0 ? count_node_failures(state) : get_sum(state.counters(), kRecoveryCounter);
   const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
-  const Seconds cost = estimate_checkpoint_cost(state);
+  const Seconds cost = compute_copy_cost(estimate_copy_time(state), state);
   const double replay_share = estimate_replay_share(state);
   const Seconds break_even_interval = compute_young_interval(cost / replay_share, failure_time);
   const Seconds min_interval = tuning_.min_checkpoint_interval;
@@ -169,6 +185,7 @@ void SnapshotSchedule::add_directives(const wire::SearchState& state,
       has_space_for_snapshot(free_disk_bytes_, snapshot_bytes_, state.table_load() > 0);
   directives.set_requests_checkpoint(environment_.roster->get_size() > 1 && has_space &&
                                      (needs_copy || is_checkpoint_due(state)));
+  directives.set_keeps_third_copy(needs_third_copy(state));
   // Nodes that are too slow for the copies must not keep every checkpoint from being confirmed.
   const bool replaces_pending =
       directives.requests_checkpoint() && state.pending_checkpoint_step() != 0;

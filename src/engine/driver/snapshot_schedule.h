@@ -24,11 +24,12 @@ class SnapshotSchedule {
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
  private:
-  // Returns the search time that a checkpoint takes, or 0 if no copy has been timed.
-  [[nodiscard]] Seconds estimate_checkpoint_cost(const wire::SearchState& state) const;
+  // Returns the time for the copy of one member's snapshot, or 0 if no copy has been timed.
+  [[nodiscard]] Seconds estimate_copy_time(const wire::SearchState& state) const;
   // Returns the time in which a node receives its workers' parts of a checkpoint.
   [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
   [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;
+  [[nodiscard]] bool needs_third_copy(const wire::SearchState& state) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
 
   const Environment& environment_;

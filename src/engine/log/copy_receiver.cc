@@ -58,17 +58,32 @@ CopyReceiver::CopyReceiver(Environment& environment, std::shared_ptr<SearchLog> 
                            std::shared_ptr<CopySender> copy_sender)
     : environment_(environment), log_(std::move(log)), copy_sender_(std::move(copy_sender)) {}
 
+// Both remaining holders of three replace the lost copy. A sender that fails silently must not
+// count by the time of the next invitation, which has the other one offer the entry again.
+bool CopyReceiver::is_arriving(const EntryKey& key, NodeId sender) const {
+  constexpr Duration kMaxPartAge = std::chrono::milliseconds(500);
+  return log_->get_copy_count() > 1 && std::ranges::any_of(transfers_, [&](const auto& element) {
+           return element.first != sender && element.second->other_holder_ids.contains(key) &&
+                  environment_.clock->get_time() - element.second->part_time < kMaxPartAge;
+         });
+}
+
 void CopyReceiver::handle_offer(NodeId sender, const wire::CopyPart& part) {
   const auto transfer = std::make_shared<Transfer>();
   transfer->id = part.transfer_id();
+  transfer->part_time = environment_.clock->get_time();
   wire::CopyReply reply;
   for (int index = 0; index < part.offer_size(); ++index) {
     wire::EntryHeader header = part.offer(index).header();
-    if (!log_->needs_copy(header)) {
-      copy_sender_->set_holder(get_entry_key(header), sender);
+    const EntryKey key = get_entry_key(header);
+    const auto& holder_ids = part.offer(index).holder_ids();
+    if (!log_->needs_copy(header) || is_arriving(key, sender)) {
+      copy_sender_->set_holder(key, sender,
+                               {holder_ids.data(), holder_ids.data() + holder_ids.size()});
       reply.add_stored_indices(index);
       continue;
     }
+    transfer->other_holder_ids[key].assign(holder_ids.begin(), holder_ids.end());
     header.set_is_copy(true);
     header.set_sender_id(sender);
     transfer->entries[index] = {header, {.file = log_->begin_copy(header)}};
@@ -93,6 +108,7 @@ void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
     return;
   const std::shared_ptr<Transfer> transfer = found->second;
   ++transfer->next_sequence;
+  transfer->part_time = environment_.clock->get_time();
   const auto memory = std::make_shared<MemoryReservation>(
       environment_.memory_accountant.charge_bytes(part.ByteSizeLong()));
   const auto shared_part = std::make_shared<wire::CopyPart>(std::move(part));
@@ -118,11 +134,13 @@ void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
       });
 }
 
-void CopyReceiver::finish_part(NodeId sender, const Transfer& transfer, const wire::CopyPart& part,
+void CopyReceiver::finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part,
                                EntriesByIndex entries) {
   wire::CopyReply reply;
   for (auto& [index, entry] : entries) {
-    copy_sender_->set_holder(get_entry_key(entry.header), sender);
+    const EntryKey key = get_entry_key(entry.header);
+    copy_sender_->set_holder(key, sender, transfer.other_holder_ids[key]);
+    transfer.other_holder_ids.erase(key);
     log_->finish_copy(std::move(entry));
     reply.add_stored_indices(index);
   }

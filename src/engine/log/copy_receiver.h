@@ -29,12 +29,16 @@ class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
     std::uint32_t next_sequence = 1;
     bool is_compressed = false;
     std::uint64_t byte_count = 0;
+    TimePoint part_time;                                       // Of the latest.
+    std::map<EntryKey, std::vector<NodeId>> other_holder_ids;  // Of each incomplete entry.
     // The incomplete ones, by their index in the offer. After the offer, the file thread owns them.
     std::map<std::uint32_t, LogEntry> entries;
   };
 
+  // Returns true if a transfer from another node than `sender` is delivering the entry.
+  [[nodiscard]] bool is_arriving(const EntryKey& key, NodeId sender) const;
   void handle_offer(NodeId sender, const wire::CopyPart& part);
-  void finish_part(NodeId sender, const Transfer& transfer, const wire::CopyPart& part,
+  void finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part,
                    std::map<std::uint32_t, LogEntry> entries);
 
   Environment& environment_;

@@ -107,8 +107,13 @@ CopySender::CopySender(Environment& environment, const NodeResources& node, std:
 
 void CopySender::add_entry(const wire::EntryHeader& header) {
   const EntryKey key = get_entry_key(header);
-  const auto holder = holder_ids_.find(key);
-  if (holder != holder_ids_.end() && !lacks_copy_on_node(header, holder->second)) return;
+  CopyHolders& holders = holders_[key];
+  const std::vector<NodeId>& holder_ids = holders.get_ids();
+  if (!holder_ids.empty() && lacks_copy_on_node(header, holder_ids.front())) {
+    holders.invalidate_all();
+  } else if (holder_ids.size() >= (header.is_copy() ? 1 : log_->get_copy_count())) {
+    return;
+  }
   unconfirmed_keys_.insert(key);
   timer_ = environment_.clock->start_timer({}, [this] { start_transfers(); });
 }
@@ -119,14 +124,22 @@ bool CopySender::lacks_copy_on_node(const wire::EntryHeader& header, NodeId hold
          !(header.is_copy() && header.sender_id() == holder_id);
 }
 
-void CopySender::set_holder(const EntryKey& key, NodeId holder_id) {
-  holder_ids_[key] = holder_id;
-  unconfirmed_keys_.erase(key);
+void CopySender::set_holder(const EntryKey& key, NodeId holder_id,
+                            std::span<const NodeId> other_ids) {
+  const std::size_t max_count = std::max(log_->get_copy_count(), other_ids.size() + 1);
+  CopyHolders& holders = holders_[key];
+  for (const NodeId other_id : other_ids) {
+    if (other_id != environment_.node_id) holders.confirm_holder(other_id, max_count);
+  }
+  holders.confirm_holder(holder_id, max_count);
+  if (holders.get_confirmed_ids().size() >= log_->get_copy_count()) unconfirmed_keys_.erase(key);
 }
 
 void CopySender::verify_copies() {
-  for (const EntryPointer& entry : log_->list_protected_entries())
+  for (const EntryPointer& entry : log_->list_protected_entries()) {
     unconfirmed_keys_.insert(get_entry_key(entry->header));
+    holders_[get_entry_key(entry->header)].invalidate_all();
+  }
   start_transfers();
 }
 
@@ -134,8 +147,29 @@ bool CopySender::has_copies(std::uint64_t step) const {
   return unconfirmed_keys_.empty() || std::get<0>(*unconfirmed_keys_.begin()) > step;
 }
 
-// The oldest entries go first, because a recovery falls back to them. An entry goes to its last
-// known holder if possible, which may still have it.
+// An entry goes to a known holder if possible, which may still have it.
+std::optional<NodeId> CopySender::choose_receiver(const wire::EntryHeader& header,
+                                                  const std::vector<NodeId>& receivers) {
+  const CopyHolders& holders = holders_[get_entry_key(header)];
+  const std::span<const NodeId> confirmed_ids = holders.get_confirmed_ids();
+  const auto is_available = [&](NodeId node_id) {
+    return std::ranges::count(receivers, node_id) > 0 &&
+           std::ranges::count(confirmed_ids, node_id) == 0;
+  };
+  const auto first = std::ranges::find_if(receivers, is_available);
+  if (first == receivers.end() || confirmed_ids.size() >= log_->get_copy_count())
+    return std::nullopt;
+  std::vector<NodeId> known_ids = holders.get_ids();
+  if (known_ids.empty() && header.is_copy()) known_ids.push_back(header.sender_id());
+  for (const NodeId node_id : known_ids) {
+    if (is_available(node_id) &&
+        !(environment_.configuration->contains(*first) && lacks_copy_on_node(header, node_id)))
+      return node_id;
+  }
+  return *first;
+}
+
+// The oldest entries go first, because a recovery falls back to them.
 void CopySender::start_transfers() {
   timer_ = nullptr;
   if (unconfirmed_keys_.empty()) return;
@@ -150,19 +184,18 @@ void CopySender::start_transfers() {
     const EntryPointer entry = log_->find_protected_entry(key);
     if (!entry) {
       unconfirmed_keys_.erase(key);
-      holder_ids_.erase(key);
+      holders_.erase(key);
     }
-    if (!entry || receivers.empty() || active_keys.contains(key) || log_->is_copy_deferred(key)) continue;
-    const NodeId first_id =
-        (neighbors.empty() || log_->needs_copy_on_node(entry->header) ? receivers : neighbors)
-            .front();
-    NodeId receiver = entry->header.is_copy() ? entry->header.sender_id() : first_id;
-    if (const auto holder = holder_ids_.find(key); holder != holder_ids_.end())
-      receiver = holder->second;
-    if (std::ranges::count(receivers, receiver) == 0 ||
-        (environment_.configuration->contains(first_id) &&
-         lacks_copy_on_node(entry->header, receiver)))
-      receiver = first_id;
+    if (!entry || receivers.empty() || active_keys.contains(key) || log_->is_copy_deferred(key))
+      continue;
+    const bool uses_neighbors = !neighbors.empty() && !log_->needs_copy_on_node(entry->header);
+    const std::optional<NodeId> choice =
+        choose_receiver(entry->header, uses_neighbors ? neighbors : receivers);
+    if (!choice) {
+      unconfirmed_keys_.erase(key);
+      continue;
+    }
+    const NodeId receiver = *choice;
     const bool can_start =
         !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
     if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
@@ -203,6 +236,8 @@ void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
     transfer.unstored_entries[index] = {get_entry_key(entry.header), entries[index]};
     wire::OfferedEntry& offered = *part.add_offer();
     *offered.mutable_header() = entry.header;
+    for (const NodeId holder_id : holders_[get_entry_key(entry.header)].get_confirmed_ids())
+      offered.add_holder_ids(holder_id);
     offered.set_byte_count(count_content_bytes(entry.content));
     std::vector<EntryContent> contents = divide_content(entry.content, transfer.part_size);
     if (contents.empty()) contents.emplace_back();
@@ -240,7 +275,7 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
     const auto stored = transfer->unstored_entries.extract(index);
     if (!stored) continue;
     const EntryKey& key = stored.mapped().key;
-    if (reply.sequence() > 0 && holder_ids_.contains(key)) {
+    if (reply.sequence() > 0 && holders_[key].get_ids().size() >= log_->get_copy_count()) {
       record_probe("engine.repair_checkpoint");
     } else if (reply.sequence() > 0 && std::get<1>(key) == wire::ENTRY_KIND_TRACE) {
       record_probe("engine.copy_trace_entry");
@@ -380,8 +415,8 @@ void CopySender::handle_disconnect(NodeId peer) {
 }
 
 void CopySender::invalidate_copies(NodeId holder_id) {
-  for (const auto& [key, node_id] : holder_ids_) {
-    if (node_id == holder_id) unconfirmed_keys_.insert(key);
+  for (auto& [key, holders] : holders_) {
+    if (holders.invalidate_holder(holder_id)) unconfirmed_keys_.insert(key);
   }
   start_transfers();
 }

@@ -5,15 +5,18 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "engine/log/copy_holders.h"
 #include "engine/log/search_log.h"
 
 namespace neroli {
 
-// Keeps a second copy of each protected entry of one log on another machine. It works in the
+// Keeps SearchLog::get_copy_count copies of each protected entry on other machines. It works in the
 // background and outside the attempts, so no round waits for it, and the failure of a third node
 // does not interrupt it. Must be owned by a std::shared_ptr.
 class CopySender : public std::enable_shared_from_this<CopySender> {
@@ -26,12 +29,12 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
 
   // Copies a protected entry, unless another node is known to hold it.
   void add_entry(const wire::EntryHeader& header);
-  // Records that `holder_id` holds the entry too.
-  void set_holder(const EntryKey& key, NodeId holder_id);
+  // Records that `holder_id` holds the entry too, and has confirmed that `other_ids` do.
+  void set_holder(const EntryKey& key, NodeId holder_id, std::span<const NodeId> other_ids = {});
   // Asks the holder of each protected entry whether it still has its copy, and replaces lost ones.
   void verify_copies();
 
-  // Returns true if every protected entry up to `step` has a second copy.
+  // Returns true if every protected entry up to `step` has its copies.
   [[nodiscard]] bool has_copies(std::uint64_t step) const;
 
   void handle_reply(NodeId sender, const wire::CopyReply& reply);
@@ -73,6 +76,9 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   void start_transfers();
   // Returns the machines that have not failed recently, the best receiver first.
   [[nodiscard]] std::vector<NodeId> list_receivers(bool prefers_nodes) const;
+  // Returns one of `receivers`, or nothing if the entry has enough copies or is on all of them.
+  [[nodiscard]] std::optional<NodeId> choose_receiver(const wire::EntryHeader& header,
+                                                      const std::vector<NodeId>& receivers);
   // Returns true if only workers hold the entry, and this one must give a node a copy.
   [[nodiscard]] bool lacks_copy_on_node(const wire::EntryHeader& header, NodeId holder_id) const;
   void send_offer(Transfer& transfer, const EntryList& entries);
@@ -96,7 +102,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   std::shared_ptr<JobCounters> counters_;
   std::shared_ptr<Window> window_;
 
-  std::map<EntryKey, NodeId> holder_ids_;  // The last known ones.
+  std::map<EntryKey, CopyHolders> holders_;
   std::set<EntryKey> unconfirmed_keys_;
   std::map<NodeId, TimePoint> retry_times_;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By receiver.

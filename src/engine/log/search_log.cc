@@ -363,6 +363,7 @@ bool SearchLog::release_space_for_spills() {
 bool SearchLog::read_state(const wire::SearchState& state) {
   state_.set_epoch(state.epoch());
   state_.set_step(state.step());
+  state_.set_keeps_third_copy(state.keeps_third_copy());
   const bool had_solution = solution_step_.has_value();
   solution_step_ =
       state.solution_keys().empty()

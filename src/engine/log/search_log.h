@@ -75,6 +75,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Returns nullptr unless the entry exists and is protected.
   [[nodiscard]] EntryPointer find_protected_entry(const EntryKey& key) const;
 
+  // Returns on how many other machines a protected entry must exist.
+  [[nodiscard]] std::size_t get_copy_count() const { return state_.keeps_third_copy() ? 2 : 1; }
   // Returns true while a large checkpoint is being written. A copy of its blocks needs no second
   // compression, and keeps no runs in memory. The protection handler then runs again.
   [[nodiscard]] bool is_copy_deferred(const EntryKey& key) const {

@@ -142,6 +142,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_max_width(std::max(summary.max_width(), later.max_width()));
   summary.set_is_driver_idle(summary.is_driver_idle() || later.is_driver_idle());
   summary.set_copies_to_nodes(summary.copies_to_nodes() || later.copies_to_nodes());
+  summary.set_keeps_third_copy(summary.keeps_third_copy() || later.keeps_third_copy());
   summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());
   summary.set_requests_suspension(summary.requests_suspension() || later.requests_suspension());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());

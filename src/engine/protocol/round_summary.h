@@ -39,7 +39,7 @@ enum Counter : std::uint8_t {
   kCopiedCheckpointCounter,    // Members whose part of the pending checkpoint has a second copy.
   kCachedExpansionCounter,     // The part of kExpandedCounter that a StepCache holds.
   kSearchMicrosecondCounter,   // kElapsedMicrosecondCounter without the waits; see SearchTime.
-  kWorkerFailureCounter,  // Attempts that a worker has ended.
+  kWorkerFailureCounter,       // Attempts that a worker has ended.
   kMassLossCounter,            // Recoveries on fewer than half as many members.
 };
 

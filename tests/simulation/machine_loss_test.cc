@@ -1,4 +1,4 @@
-// Rented workers vanish together, or are replaced one after another.
+// Machines that vanish together, or one after another.
 
 #include <gmock/gmock.h>
 
@@ -50,6 +50,29 @@ TEST(WorkerLossTest, ShortLivedWorkersStayOutOfTheSearch) {
   EXPECT_LE(job.count_probes("engine.recovery"), 4);
   EXPECT_GT(job.count_probes("engine.decline_workers"), 0);
   job.verify_result(0);
+}
+
+void wipe_nodes(RunningJob& job, const std::vector<NodeId>& node_ids) {
+  for (const NodeId node_id : node_ids) job.simulator.crash_node(node_id);
+  for (const NodeId node_id : node_ids) {
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.start_node(node_id);
+  }
+}
+
+TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
+  RunningJob job(create_long_job_scenario(/*node_count=*/7, /*seed=*/1));
+  std::size_t depth = kFaultDepth;
+  for (const NodeId node_id : {1, 3, 5}) {
+    wipe_nodes(job, {node_id});
+    job.wait_for_depth(0, depth += 6);
+  }
+  for (const NodeId node_id : {1, 3, 5, 2}) {
+    job.wait_for_depth(0, depth += 10);
+    wipe_nodes(job, {node_id, node_id + 1});
+  }
+  EXPECT_LT(job.verify_result(0).positions_expanded,
+            get_large_job_puzzle().result.reachable_positions * 13 / 10);
 }
 
 }  // namespace
