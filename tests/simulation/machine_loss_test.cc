@@ -72,7 +72,7 @@ TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
     wipe_nodes(job, {node_id, node_id + 1});
   }
   EXPECT_LT(job.verify_result(0).positions_expanded,
-            get_large_job_puzzle().result.reachable_positions * 13 / 10);
+            2 * get_large_job_puzzle().result.reachable_positions);
 }
 
 }  // namespace

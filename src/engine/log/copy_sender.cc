@@ -107,6 +107,8 @@ CopySender::CopySender(Environment& environment, const NodeResources& node, std:
 
 void CopySender::add_entry(const wire::EntryHeader& header) {
   const EntryKey key = get_entry_key(header);
+  if (std::exchange(copy_count_, log_->get_copy_count()) < log_->get_copy_count())
+    return verify_copies();
   CopyHolders& holders = holders_[key];
   const std::vector<NodeId>& holder_ids = holders.get_ids();
   if (!holder_ids.empty() && lacks_copy_on_node(header, holder_ids.front())) {
@@ -148,25 +150,27 @@ bool CopySender::has_copies(std::uint64_t step) const {
 }
 
 // An entry goes to a known holder if possible, which may still have it.
-std::optional<NodeId> CopySender::choose_receiver(const wire::EntryHeader& header,
-                                                  const std::vector<NodeId>& receivers) {
+std::vector<NodeId> CopySender::choose_holders(const wire::EntryHeader& header,
+                                               const std::vector<NodeId>& active_ids,
+                                               const std::vector<NodeId>& receivers) {
   const CopyHolders& holders = holders_[get_entry_key(header)];
-  const std::span<const NodeId> confirmed_ids = holders.get_confirmed_ids();
-  const auto is_available = [&](NodeId node_id) {
-    return std::ranges::count(receivers, node_id) > 0 &&
-           std::ranges::count(confirmed_ids, node_id) == 0;
+  std::vector<NodeId> chosen_ids(holders.get_confirmed_ids().begin(),
+                                 holders.get_confirmed_ids().end());
+  const auto choose_holder = [&](NodeId node_id) {
+    if (chosen_ids.size() < log_->get_copy_count() && std::ranges::count(chosen_ids, node_id) == 0)
+      chosen_ids.push_back(node_id);
   };
-  const auto first = std::ranges::find_if(receivers, is_available);
-  if (first == receivers.end() || confirmed_ids.size() >= log_->get_copy_count())
-    return std::nullopt;
+  std::ranges::for_each(active_ids, choose_holder);
   std::vector<NodeId> known_ids = holders.get_ids();
   if (known_ids.empty() && header.is_copy()) known_ids.push_back(header.sender_id());
+  const bool has_node = environment_.configuration->contains(receivers.front());
   for (const NodeId node_id : known_ids) {
-    if (is_available(node_id) &&
-        !(environment_.configuration->contains(*first) && lacks_copy_on_node(header, node_id)))
-      return node_id;
+    if (std::ranges::count(receivers, node_id) > 0 &&
+        !(has_node && lacks_copy_on_node(header, node_id)))
+      choose_holder(node_id);
   }
-  return *first;
+  std::ranges::for_each(receivers, choose_holder);
+  return chosen_ids;
 }
 
 // The oldest entries go first, because a recovery falls back to them.
@@ -175,31 +179,30 @@ void CopySender::start_transfers() {
   if (unconfirmed_keys_.empty()) return;
   const std::vector<NodeId> receivers = list_receivers(/*prefers_nodes=*/true);
   const std::vector<NodeId> neighbors = list_receivers(!environment_.is_worker());
-  std::set<EntryKey> active_keys;
+  std::map<EntryKey, std::vector<NodeId>> active_ids;
   for (const auto& [receiver, transfer] : transfers_) {
-    for (const auto& [index, offered] : transfer->unstored_entries) active_keys.insert(offered.key);
+    for (const auto& [index, offered] : transfer->unstored_entries)
+      active_ids[offered.key].push_back(receiver);
   }
-  std::map<NodeId, EntryList> offers;
+  std::map<NodeId, std::vector<Offer>> offers;
   for (const EntryKey& key : std::set(unconfirmed_keys_)) {
     const EntryPointer entry = log_->find_protected_entry(key);
     if (!entry) {
       unconfirmed_keys_.erase(key);
       holders_.erase(key);
     }
-    if (!entry || receivers.empty() || active_keys.contains(key) || log_->is_copy_deferred(key))
-      continue;
+    if (!entry || receivers.empty() || log_->is_copy_deferred(key)) continue;
     const bool uses_neighbors = !neighbors.empty() && !log_->needs_copy_on_node(entry->header);
-    const std::optional<NodeId> choice =
-        choose_receiver(entry->header, uses_neighbors ? neighbors : receivers);
-    if (!choice) {
-      unconfirmed_keys_.erase(key);
-      continue;
+    const std::vector<NodeId> holder_ids =
+        choose_holders(entry->header, active_ids[key], uses_neighbors ? neighbors : receivers);
+    const std::size_t confirmed_count = holders_[key].get_confirmed_ids().size();
+    if (confirmed_count == holder_ids.size()) unconfirmed_keys_.erase(key);
+    for (const NodeId receiver : std::span(holder_ids).subspan(confirmed_count)) {
+      const bool can_start =
+          !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
+      if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
+        offers[receiver].push_back({entry, holder_ids});
     }
-    const NodeId receiver = *choice;
-    const bool can_start =
-        !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
-    if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
-      offers[receiver].push_back(entry);
   }
   for (const auto& [receiver, entries] : offers) {
     Transfer& transfer = *(transfers_[receiver] = std::make_shared<Transfer>());
@@ -222,7 +225,7 @@ std::vector<NodeId> CopySender::list_receivers(bool prefers_nodes) const {
   return node_ids;
 }
 
-void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
+void CopySender::send_offer(Transfer& transfer, const std::vector<Offer>& offers) {
   transfer.id = environment_.generate_random();
   transfer.start_time = environment_.clock->get_time();
   // The receiver holds the unanswered parts of all its senders in memory.
@@ -231,13 +234,15 @@ void CopySender::send_offer(Transfer& transfer, const EntryList& entries) {
       std::max(get_copy_part_size(node_) / count_copy_senders(environment_, transfer.receiver),
                std::min(get_copy_part_size(node_), kMinPartSize));
   wire::CopyPart part;
-  for (std::uint32_t index = 0; index < entries.size(); ++index) {
-    const LogEntry& entry = *entries[index];
-    transfer.unstored_entries[index] = {get_entry_key(entry.header), entries[index]};
+  for (std::uint32_t index = 0; index < offers.size(); ++index) {
+    const LogEntry& entry = *offers[index].entry;
+    transfer.unstored_entries[index] = {get_entry_key(entry.header), offers[index].entry};
     wire::OfferedEntry& offered = *part.add_offer();
     *offered.mutable_header() = entry.header;
-    for (const NodeId holder_id : holders_[get_entry_key(entry.header)].get_confirmed_ids())
-      offered.add_holder_ids(holder_id);
+    // A receiver that lacked this list would make further copies.
+    for (const NodeId holder_id : offers[index].holder_ids) {
+      if (holder_id != transfer.receiver) offered.add_holder_ids(holder_id);
+    }
     offered.set_byte_count(count_content_bytes(entry.content));
     std::vector<EntryContent> contents = divide_content(entry.content, transfer.part_size);
     if (contents.empty()) contents.emplace_back();

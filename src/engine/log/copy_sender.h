@@ -5,7 +5,6 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -29,7 +28,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
 
   // Copies a protected entry, unless another node is known to hold it.
   void add_entry(const wire::EntryHeader& header);
-  // Records that `holder_id` holds the entry too, and has confirmed that `other_ids` do.
+  // Records that `holder_id` holds the entry too, and believes that `other_ids` do.
   void set_holder(const EntryKey& key, NodeId holder_id, std::span<const NodeId> other_ids = {});
   // Asks the holder of each protected entry whether it still has its copy, and replaces lost ones.
   void verify_copies();
@@ -54,6 +53,10 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
     TimePoint start_time;
     MemoryReservation memory;
   };
+  struct Offer {
+    EntryPointer entry;
+    std::vector<NodeId> holder_ids;  // From choose_holders.
+  };
   struct OfferedEntry {
     EntryKey key;
     std::weak_ptr<const LogEntry> entry;  // Only the unsent fragments keep its runs in memory.
@@ -76,12 +79,14 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   void start_transfers();
   // Returns the machines that have not failed recently, the best receiver first.
   [[nodiscard]] std::vector<NodeId> list_receivers(bool prefers_nodes) const;
-  // Returns one of `receivers`, or nothing if the entry has enough copies or is on all of them.
-  [[nodiscard]] std::optional<NodeId> choose_receiver(const wire::EntryHeader& header,
-                                                      const std::vector<NodeId>& receivers);
+  // Returns the machines that should hold the entry: first the confirmed ones, then `active_ids`,
+  // which are receiving it, and then some of `receivers`, which is not empty.
+  [[nodiscard]] std::vector<NodeId> choose_holders(const wire::EntryHeader& header,
+                                                   const std::vector<NodeId>& active_ids,
+                                                   const std::vector<NodeId>& receivers);
   // Returns true if only workers hold the entry, and this one must give a node a copy.
   [[nodiscard]] bool lacks_copy_on_node(const wire::EntryHeader& header, NodeId holder_id) const;
-  void send_offer(Transfer& transfer, const EntryList& entries);
+  void send_offer(Transfer& transfer, const std::vector<Offer>& offers);
   // Removes the leading unsent fragments of entries that are stored or no longer protected.
   void skip_obsolete_fragments(Transfer& transfer) const;
   // Ends `transfer` instead if it has no unsent fragment and no unanswered part.
@@ -103,6 +108,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   std::shared_ptr<Window> window_;
 
   std::map<EntryKey, CopyHolders> holders_;
+  std::size_t copy_count_ = 1;  // The log's, at the last add_entry.
   std::set<EntryKey> unconfirmed_keys_;
   std::map<NodeId, TimePoint> retry_times_;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By receiver.

@@ -363,6 +363,7 @@ bool SearchLog::release_space_for_spills() {
 bool SearchLog::read_state(const wire::SearchState& state) {
   state_.set_epoch(state.epoch());
   state_.set_step(state.step());
+  const bool has_new_copy_count = state_.keeps_third_copy() != state.keeps_third_copy();
   state_.set_keeps_third_copy(state.keeps_third_copy());
   const bool had_solution = solution_step_.has_value();
   solution_step_ =
@@ -374,7 +375,7 @@ bool SearchLog::read_state(const wire::SearchState& state) {
       state_.step_spans_size() == state.step_spans_size() &&
       state_.checkpoint_step() == state.checkpoint_step() &&
       state_.pending_checkpoint_step() == state.pending_checkpoint_step())
-    return had_solution != solution_step_.has_value();
+    return has_new_copy_count || had_solution != solution_step_.has_value();
   *state_.mutable_step_spans() = state.step_spans();
   state_.set_first_trace_step(state.first_trace_step());
   if (state.pending_checkpoint_step() > state_.pending_checkpoint_step())
