@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -58,6 +60,28 @@ void wipe_nodes(RunningJob& job, const std::vector<NodeId>& node_ids) {
     job.simulator.get_disk(node_id).restore_snapshot({});
     job.simulator.start_node(node_id);
   }
+}
+
+// After a restart of all nodes, every part of the pending checkpoint exists, and none has a copy.
+TEST(NodeLossTest, RecoveryDoesNotConfirmACheckpointWithoutCopies) {
+  constexpr std::size_t kDepth = 40;
+  RunningJob job(create_long_job_scenario(/*node_count=*/4, /*seed=*/1), kDepth);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.checkpoint_confirmed") >= 4; }, 1min));
+  job.network.set_message_hook([](const Message& message) {
+    std::string payload = message.payload;
+    const bool is_copy = message.channel == Channel::kSearchData &&
+                         take_trailer<SearchMessageType>(payload) == SearchMessageType::kCopyPart;
+    return MessageAction{.copy_count = is_copy ? 0U : 1U};
+  });
+  job.simulator.run_for(8s);
+  for (NodeId node_id = 0; node_id < 4; ++node_id) job.simulator.restart_node(node_id);
+  job.simulator.run_for(4s);
+  const std::uint64_t step_count = job.count_probes("engine.replay_step");
+  wipe_nodes(job, {2});
+  job.verify_result(0);
+  EXPECT_LT(job.count_probes("engine.replay_step") - step_count, 4 * kDepth)
+      << "the replay has started before the confirmed checkpoint";
 }
 
 TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {

@@ -268,7 +268,8 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   if (failure_policy_.take_mismatch()) {
     branch_history(state, attempt_->id);
     // A checkpoint of this step is not in the new history.
-    if (state.checkpoint_step() == state.step()) request_checkpoint(state);
+    if (std::max(state.checkpoint_step(), state.pending_checkpoint_step()) == state.step())
+      request_checkpoint(state);
   }
   if (plan.is_recovery &&
       2 * plan.join->replay().member_count() < plan.join->replay().previous_width())

@@ -128,6 +128,11 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   state.clear_saves_snapshot();
   bool is_due = input.draining_node_count > 0;
   if (!plan.is_handover) {
+    // Its parts can all lack their copies, so it must not replace the confirmed one yet.
+    if (replay.has_confirmed_checkpoint && replay.checkpoint_step > state.checkpoint_step()) {
+      record_probe("engine.keep_pending_checkpoint");
+      return state.set_pending_checkpoint_step(replay.checkpoint_step);
+    }
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
     is_due = replay.checkpoint_step != state.step();

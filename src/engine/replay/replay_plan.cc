@@ -99,6 +99,8 @@ class ReplayPlanner {
       }
       if (result_.checkpoint_step == 0 && has_whole_checkpoint(entries_, seeds_))
         result_.checkpoint_step = step;
+      if (step == state_.checkpoint_step())
+        result_.has_confirmed_checkpoint = has_whole_checkpoint(entries_, seeds_);
       if (trace_steps.contains(step)) plan_trace_handover(step, intervals);
       missing_input_ =
           choose_snapshots(later_seeds_, choose_snapshots(entries_, intervals, planned), planned);
