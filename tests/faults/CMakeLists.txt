@@ -124,9 +124,9 @@ foreach(scenario IN ITEMS slow-worker-link slow-driver-link wipe-minorities)
   set_tests_properties(faults_large_${scenario}_positions PROPERTIES COST 300)
 endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
-# Expected failure on slow cores: two wipes take both copies of a checkpoint.
+# Expected failure on slow cores: a recovery takes as long as the interval.
 add_large_scenario(wipe-periodically sliding-step-2g positions --known-violation
-                   "starting at depth 0|were expanded again|did not end in time")
+                   "were expanded again|did not end in time")
 # The job has 600 s during the wipes, and another 600 s after them.
 set_tests_properties(faults_large_wipe-periodically_positions
                      PROPERTIES LABELS ci_wipes TIMEOUT 1800 PROCESSORS 10 COST 2000)

@@ -18,7 +18,7 @@ struct PlannedReplay {
   std::uint64_t unprotected_load = 0;  // Of those since checkpoint_step.
   std::uint64_t checkpoint_step = 0;   // The newest checkpoint that the listings have whole, or 0.
   bool has_confirmed_checkpoint = false;  // They have that of SearchState.checkpoint_step whole.
-  std::vector<std::uint64_t> step_loads;      // Of all members, by earlier step, descending.
+  std::vector<std::uint64_t> step_loads;  // Of all members, by earlier step, descending.
   std::vector<std::uint64_t> replayed_loads;  // By element of plan.steps.
 };
 
