@@ -117,14 +117,16 @@ void LockstepSearch::deliver_routed_runs(Slot source, MemberRound& record) {
     std::size_t hop_count = 0;
     for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination))
       ++hop_count;
-    for (std::string_view rest = routed_runs; !rest.empty();) {
-      const auto trailer = take_trailer<RoutedRunTrailer>(rest);
-      std::string_view run = take_suffix(rest, trailer.size);
-      (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) +=
-          hop_count * (run.size() + sizeof(trailer));
-      members_[destination].table->add_run(trailer.tag, kRunRoles[trailer.role],
-                                           context_->node.run_store->add_run(parse_run(run)));
-    }
+    visit_routed_runs(routed_runs, [&](const RoutedRunTrailer& outer, std::string_view content) {
+      bool has_candidates = false;
+      unpack_routed_run(outer, content, [&](const RoutedRunTrailer& trailer, std::string_view run) {
+        has_candidates |= trailer.role == kCandidateRole;
+        members_[destination].table->add_run(trailer.tag, kRunRoles[trailer.role],
+                                             context_->node.run_store->add_run(parse_run(run)));
+      });
+      (has_candidates ? record.candidate_bytes : record.migrated_bytes) +=
+          hop_count * (content.size() + sizeof(outer));
+    });
   }
 }
 
