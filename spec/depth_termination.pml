@@ -10,6 +10,10 @@
  * markers. A member has sealed those that a marker or a watermark has named, and its lookahead runs
  * the next depth on the prefixes to which only they can send.
  *
+ * With DIRECT_FRAMES, which needs RADIX 2, a member can also send a frame straight to an owner
+ * outside its row and column. Before its markers, it sends the count of those frames over the grid.
+ * The owner neither seals it nor completes the depth until that many have arrived.
+ *
  * Properties:
  * - A member that completes a depth has applied each of its frames exactly once, and has the report
  *   of every member.
@@ -40,13 +44,14 @@
 #define FIRST_STAGE(from, to) (DIGIT(from, 0) != DIGIT(to, 0) -> 0 : 1)
 #define NEXT_HOP(from, to) (DIGIT(from, 0) != DIGIT(to, 0) -> from - from % RADIX + to % RADIX : to)
 #define ARE_PEERS(first, second) (first != second && NEXT_HOP(first, second) == second)
+#define DIAGONAL(member) (MEMBER_COUNT - 1 - (member))
 #define LINK(from, to) links[(from) * MEMBER_COUNT + (to)]
 #define AT(depth, member) ((depth) * MEMBER_COUNT + (member))
 
-mtype = { frame, marker, watermark };
+mtype = { frame, marker, watermark, direct_frame, direct_total };
 /* Kind, depth, then a frame's owner and origin, or a marker's frame count, reports and nonempty
- * reports. A watermark has its members in place of the reports. */
-chan links[MEMBER_COUNT * MEMBER_COUNT] = [MAX_FRAME_COUNT + 4] of { mtype, byte, byte, byte, byte };
+ * reports. A watermark has its members in place of the reports, and a total its owner and count. */
+chan links[MEMBER_COUNT * MEMBER_COUNT] = [2 * MAX_FRAME_COUNT + 4] of { mtype, byte, byte, byte, byte };
 
 bool is_aborted;
 bool has_sent_watermark; /* One suffices, because nothing depends on an earlier one. */
@@ -81,18 +86,50 @@ inline route_frame(owner, origin) {
   fi
 }
 
+inline route_total(owner, count) {
+  if
+  :: owner == _pid -> missing_direct_count = missing_direct_count + count
+  :: else ->
+    sent_counts[NEXT_HOP(_pid, owner)]++;
+    LINK(_pid, NEXT_HOP(_pid, owner)) ! direct_total, depths[_pid], owner, count, 0
+  fi
+}
+
+#ifdef OMIT_DIRECT_FRAMES_BEFORE_SEAL
+#define HAS_SEALED_DIAGONAL ((reports | sealed) >> DIAGONAL(_pid) & 1)
+#else
+#define HAS_SEALED_DIAGONAL (((reports | sealed) >> DIAGONAL(_pid) & 1) && missing_direct_count == 0)
+#endif
+#ifdef OMIT_DIRECT_FRAMES_BEFORE_END
+#define HAS_DIRECT_FRAMES true
+#else
+#define HAS_DIRECT_FRAMES (missing_direct_count == 0)
+#endif
+
 inline produce_frame(owner) {
   frame_count++;
   produced_counts[AT(depths[_pid], owner)]++;
   is_depth_nonempty[depths[_pid]] = true;
   nonempty_reports = nonempty_reports | (1 << _pid);
-  route_frame(owner, _pid)
+  if
+  :: route_frame(owner, _pid)
+#ifdef DIRECT_FRAMES
+  :: owner == DIAGONAL(_pid) ->
+    sent_direct_count++;
+    LINK(_pid, owner) ! direct_frame, depths[_pid], 0, 0, 0
+#endif
+  fi
 }
 
 inline receive_message(sender) {
   LINK(sender, _pid) ? kind, _, value, reports_in, nonempty_in;
   if
   :: kind == frame -> received_counts[sender]++; route_frame(value, reports_in)
+  :: kind == direct_total -> received_counts[sender]++; route_total(value, reports_in)
+  :: kind == direct_frame ->
+    assert(!HAS_SEALED_DIAGONAL);
+    missing_direct_count--;
+    applied_counts[AT(depths[_pid], _pid)]++
   :: kind == watermark -> sealed = sealed | reports_in
   :: kind == marker ->
 #ifndef OMIT_FRAME_COUNT
@@ -135,6 +172,8 @@ active [MEMBER_COUNT] proctype Member() {
   byte reports;
   byte nonempty_reports;
   byte sealed; /* By watermarks. */
+  byte sent_direct_count;
+  short missing_direct_count; /* Negative while frames precede their total. */
   byte marker_counts[STAGE_COUNT];
   byte sent_counts[MEMBER_COUNT];
   byte received_counts[MEMBER_COUNT];
@@ -176,6 +215,10 @@ end:
   :: d_step {
       !is_aborted && CAN_CLOSE_STAGE ->
       reports = reports | (1 << _pid);
+      if
+      :: sent_direct_count > 0 -> route_total(DIAGONAL(_pid), sent_direct_count); sent_direct_count = 0
+      :: else
+      fi;
       for (peer : 0 .. MEMBER_COUNT - 1) {
         if
         :: ARE_PEERS(_pid, peer) && FIRST_STAGE(_pid, peer) == stage ->
@@ -192,7 +235,8 @@ end:
       stage++
     }
   :: atomic {
-      !is_aborted && stage == STAGE_COUNT && HAS_MARKERS(0) && HAS_MARKERS(STAGE_COUNT - 1) ->
+      !is_aborted && stage == STAGE_COUNT && HAS_MARKERS(0) && HAS_MARKERS(STAGE_COUNT - 1) &&
+      HAS_DIRECT_FRAMES ->
       assert(applied_counts[AT(depths[_pid], _pid)] == produced_counts[AT(depths[_pid], _pid)]);
       assert(reports == ALL_MEMBERS);
       assert((nonempty_reports != 0) == is_depth_nonempty[depths[_pid]]);

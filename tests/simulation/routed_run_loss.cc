@@ -13,7 +13,7 @@ bool remove_routed_run(std::string& message) {
   if (take_trailer<SearchMessageType>(routed_runs) != SearchMessageType::kAttemptFrame)
     return false;
   const auto trailer = take_trailer<FrameTrailer>(routed_runs);
-  if (trailer.kind != FrameKind::kRoutedRuns && trailer.kind != FrameKind::kEndMarker) return false;
+  if (!has_routed_runs(trailer.kind)) return false;
   take_suffix(routed_runs, trailer.summary_size);
   if (routed_runs.empty()) return false;
   const std::size_t routed_run_end = routed_runs.size();

@@ -2,9 +2,25 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "engine/protocol/message_codec.h"
 
 namespace neroli {
+
+void append_to_frame(std::string_view bytes, std::string& payload) {
+  payload.reserve(payload.size() + bytes.size() + sizeof(FrameTrailer) + sizeof(SearchMessageType));
+  payload += bytes;
+}
+
+// The digests would reveal a missing routed run only after the input has become a snapshot.
+void count_routed_run_bytes(NodeId sender, const Frame& frame, std::uint64_t& byte_count) {
+  byte_count += frame.payload.size() - frame.trailer.summary_size;
+  if (byte_count == frame.trailer.routed_run_bytes) return;
+  record_probe("engine.missing_routed_run");
+  throw CorruptDataError(fmt::format("round={}: {} of {} routed run bytes of node {} have arrived",
+                                     frame.trailer.round, byte_count,
+                                     frame.trailer.routed_run_bytes, sender));
+}
 
 std::string encode_frame(Frame frame) {
   append_trailer(frame.payload, frame.trailer);

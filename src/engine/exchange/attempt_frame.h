@@ -2,21 +2,37 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "engine/protocol/engine.pb.h"
 #include "runtime/environment.h"
 
 namespace neroli {
 
-enum class FrameKind : std::uint32_t {
+enum class FrameKind : std::uint16_t {
   kRoutedRuns,  // A watermark can follow them: a RoundSummary with only sealed_slots.
   kEndMarker,   // Routed runs, then a RoundSummary. The sender's last frame of its round on this
                 // link.
   kJoin,
   kCredit,
+  kDirectRuns,  // Routed runs for the receiver, which is not the sender's peer in the round's grid.
   // The remaining kinds have no sequence number, and are not acknowledged.
   kFailure,
   kAcknowledgement,
+  kLinkRequest,  // Asks for an acknowledgement, which permits kDirectRuns.
+};
+
+// Returns true if frames of `kind` belong to a round's exchange. They need credit.
+constexpr bool has_routed_runs(FrameKind kind) {
+  return kind == FrameKind::kRoutedRuns || kind == FrameKind::kEndMarker ||
+         kind == FrameKind::kDirectRuns;
+}
+constexpr bool has_sequence_number(FrameKind kind) { return kind < FrameKind::kFailure; }
+
+// When the receiver acknowledges a frame, unless one of its own frames has done so.
+enum class AcknowledgementMode : std::uint16_t {
+  kPrompt,    // Within acknowledgement_interval.
+  kDeferred,  // Within max_acknowledgement_delay.
 };
 
 struct FrameTrailer {
@@ -32,6 +48,7 @@ struct FrameTrailer {
   std::uint64_t routed_run_bytes =
       0;  // Those of the round on this link, up to and including this frame.
   FrameKind kind = FrameKind::kCredit;
+  AcknowledgementMode acknowledgement_mode = AcknowledgementMode::kPrompt;
   std::uint32_t summary_size = 0;
 };
 static_assert(sizeof(FrameTrailer) == 80);
@@ -47,6 +64,13 @@ struct RelayTrailer {
   NodeId origin = 0;
   NodeId destination = 0;
 };
+
+// Appends `bytes` to a frame's `payload`, and reserves space for the trailers of encode_frame.
+void append_to_frame(std::string_view bytes, std::string& payload);
+
+// Adds the routed runs of `frame` to the link's `byte_count` of the round. Throws CorruptDataError
+// if the sender has counted differently.
+void count_routed_run_bytes(NodeId sender, const Frame& frame, std::uint64_t& byte_count);
 
 // Returns a message of type SearchMessageType::kAttemptFrame.
 std::string encode_frame(Frame frame);

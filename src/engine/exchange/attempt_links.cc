@@ -14,10 +14,9 @@ namespace {
 constexpr int kRoundsPerExtraSilence = 8;
 constexpr Duration kMaxExtraSilence = std::chrono::seconds(10);
 constexpr int kChecksPerDeliveryTimeout = 5;
-
-bool needs_credit(FrameKind kind) {
-  return kind == FrameKind::kRoutedRuns || kind == FrameKind::kEndMarker;
-}
+// A network can forget the route of an idle link, and then take seconds for its next packet.
+constexpr Duration kOpenLinkDuration = std::chrono::seconds(10);
+constexpr Duration kLinkRequestInterval = std::chrono::seconds(5);
 
 Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }
 
@@ -43,14 +42,40 @@ void AttemptLinks::add_peer(const wire::MemberId& peer) {
 // A node that has handed its work over can restart, and join the same attempt again.
 AttemptLinks::Link& AttemptLinks::set_boot_id(NodeId peer, BootId boot_id) {
   Link& link = get_link(peer);
-  if (link.boot_id != 0 && link.boot_id != boot_id && !link.is_awaited()) link = Link(node_);
+  if (link.boot_id != 0 && link.boot_id != boot_id && link.is_idle()) link = Link(node_);
   if (link.boot_id == 0) link.boot_id = boot_id;
   return link;
 }
 
+bool AttemptLinks::is_link_open(const wire::MemberId& peer) const {
+  const auto entry = links_.find(peer.node_id());
+  return entry != links_.end() && entry->second.boot_id == peer.boot_id() &&
+         environment_.clock->get_time() < entry->second.open_until;
+}
+
+bool AttemptLinks::can_open_link(NodeId peer) const {
+  const TimePoint now = environment_.clock->get_time();
+  const auto is_other_used_link = [&](const auto& entry) {
+    return entry.first != peer && now < entry.second.used_until;
+  };
+  return std::cmp_less(std::ranges::count_if(links_, is_other_used_link), node_.memory.link_count);
+}
+
+void AttemptLinks::request_link(const wire::MemberId& peer) {
+  const TimePoint now = environment_.clock->get_time();
+  const auto entry = links_.find(peer.node_id());
+  if ((entry != links_.end() && now < entry->second.next_request_time) ||
+      !can_open_link(peer.node_id()))
+    return;
+  Link& link = set_boot_id(peer.node_id(), peer.boot_id());
+  link.next_request_time = now + kLinkRequestInterval;
+  link.used_until = std::max(link.used_until, link.next_request_time);
+  send_unnumbered_frame(peer.node_id(), link, FrameKind::kLinkRequest);
+}
+
 void AttemptLinks::send_frame(NodeId peer, Frame frame) {
   Link& link = links_.at(peer);
-  if (!needs_credit(frame.trailer.kind)) {
+  if (!has_routed_runs(frame.trailer.kind)) {
     transmit_frame(peer, link, std::move(frame));
     return;
   }
@@ -92,13 +117,25 @@ void AttemptLinks::send_message(NodeId receiver, Channel channel, std::string me
   environment_.network->send_message(receiver, channel, std::move(message));
 }
 
+void AttemptLinks::send_unnumbered_frame(NodeId peer, Link& link, FrameKind kind) {
+  send_message(peer, Channel::kSearchControl, encode_link_frame(link, create_empty_frame(kind)));
+}
+
 void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
   frame.trailer.sequence = link.sent_frame_count++;
+  const bool is_deferred = frame.trailer.acknowledgement_mode == AcknowledgementMode::kDeferred;
+  if (is_deferred) {
+    record_probe("engine.defer_acknowledgement");
+  } else {
+    link.prompt_count = link.sent_frame_count;
+  }
   std::string message = encode_link_frame(link, std::move(frame));
-  link.hedge_buffer.add_frame(message, tick_time_);
+  // The ticks of a busy peer can be much slower than those of this member.
+  link.hedge_buffer.add_frame(
+      message, tick_time_, is_deferred ? 2 * node_.tuning.max_acknowledgement_delay : Duration());
   link.undelivered_bytes =
       std::min(link.undelivered_bytes, node_.memory.link_window_bytes) + message.size();
-  watch_.set_awaited(peer, true);
+  watch_.set_awaited(peer, link.is_awaited());
   schedule_delivery_check();
   send_message(peer, Channel::kSearchData, std::move(message));
   hedge_frames(peer, link);
@@ -130,20 +167,23 @@ void AttemptLinks::schedule_acknowledgement_tick() {
     acknowledgement_timer_ = nullptr;
     tick_time_ += interval;
     for (auto& [peer, link] : links_) {
-      if (link.acknowledged_count < link.direct_frame_count) {
-        send_message(peer, Channel::kSearchControl,
-                     encode_link_frame(link, create_empty_frame(FrameKind::kAcknowledgement)));
-      }
+      if (link.owes_acknowledgement() && tick_time_ >= link.acknowledgement_time)
+        send_unnumbered_frame(peer, link, FrameKind::kAcknowledgement);
       hedge_frames(peer, link);
-      if (link.hedge_buffer.is_waiting(tick_time_)) schedule_acknowledgement_tick();
+      if (link.owes_acknowledgement() || link.hedge_buffer.is_waiting(tick_time_))
+        schedule_acknowledgement_tick();
     }
   });
+}
+
+void AttemptLinks::expedite_acknowledgements() {
+  for (auto& [peer, link] : links_) link.acknowledgement_time = tick_time_;
 }
 
 AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
   const FrameTrailer& trailer = frame.trailer;
   Link& link = set_boot_id(peer, trailer.sender_boot_id);
-  const bool has_sequence = trailer.kind != FrameKind::kAcknowledgement;
+  const bool has_sequence = has_sequence_number(trailer.kind);
   const bool is_direct = has_sequence && !frame.is_relayed;
   if ((is_direct && trailer.sequence != link.direct_frame_count) ||
       trailer.sender_boot_id != link.boot_id) {
@@ -151,7 +191,21 @@ AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& fram
     return {.failure = suspect_peer(peer, fmt::format("frame has sequence={}, expected {}",
                                                       trailer.sequence, link.direct_frame_count))};
   }
+  if (trailer.kind == FrameKind::kLinkRequest) {
+    if (!can_open_link(peer)) return {};
+    send_unnumbered_frame(peer, link, FrameKind::kAcknowledgement);
+  }
+  link.used_until = environment_.clock->get_time() + kOpenLinkDuration;
+  if (!frame.is_relayed && (trailer.kind == FrameKind::kAcknowledgement ||
+                            trailer.acknowledged_count > link.confirmed_count))
+    link.open_until = link.used_until;
+  link.confirmed_count = std::max(link.confirmed_count, trailer.acknowledged_count);
   if (is_direct) {
+    const bool is_deferred = trailer.acknowledgement_mode == AcknowledgementMode::kDeferred;
+    if (!is_deferred || !link.owes_acknowledgement()) {
+      link.acknowledgement_time =
+          tick_time_ + (is_deferred ? node_.tuning.max_acknowledgement_delay : Duration());
+    }
     ++link.direct_frame_count;
     schedule_acknowledgement_tick();
   }
@@ -192,9 +246,8 @@ bool AttemptLinks::has_undelivered_frames() const {
 }
 
 bool AttemptLinks::owes_acknowledgement() const {
-  return std::ranges::any_of(links_, [](const auto& entry) {
-    return entry.second.acknowledged_count < entry.second.direct_frame_count;
-  });
+  return std::ranges::any_of(links_,
+                             [](const auto& entry) { return entry.second.owes_acknowledgement(); });
 }
 
 void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
@@ -204,6 +257,7 @@ void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
 }
 
 void AttemptLinks::set_round_duration(Duration duration) {
+  has_long_rounds_ = duration >= node_.tuning.min_deferring_round_duration;
   watch_.set_timeout(node_.tuning.silence_timeout +
                      std::min(duration / kRoundsPerExtraSilence, kMaxExtraSilence));
 }
@@ -247,7 +301,8 @@ void AttemptLinks::handle_disconnect(NodeId peer) {
   const auto entry = links_.find(peer);
   if (entry == links_.end()) return;
   Link& link = entry->second;
-  if (link.is_awaited() && link.delivered_count >= link.probed_count) send_probe(peer, link);
+  link.open_until = TimePoint::min();
+  if (!link.is_idle() && link.delivered_count >= link.probed_count) send_probe(peer, link);
 }
 
 void AttemptLinks::close_links(const wire::Failure& failure) {

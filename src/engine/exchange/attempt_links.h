@@ -29,7 +29,13 @@ class AttemptLinks {
 
   void add_peer(const wire::MemberId& peer);
 
-  // kRoutedRuns and kEndMarker frames wait, in order, for credit; the others leave at once.
+  // Returns true if the link to `peer` has recently worked in both directions. Only such a link may
+  // carry kDirectRuns, so that a link that is cut, or slow to connect, delays no round.
+  [[nodiscard]] bool is_link_open(const wire::MemberId& peer) const;
+  // Asks `peer` to open the link, unless this member has just done so or has too many open links.
+  void request_link(const wire::MemberId& peer);
+
+  // Frames with routed runs wait, in order, for credit; the others leave at once.
   void send_frame(NodeId peer, Frame frame);
   struct Receipt {
     bool is_new = false;  // The frame is the next one of its link, and has not arrived before.
@@ -39,6 +45,11 @@ class AttemptLinks {
   Receipt receive_frame(NodeId peer, const Frame& frame);
   // Lets `peer` send `byte_count` more payload bytes.
   void grant_credit(NodeId peer, std::uint64_t byte_count);
+
+  // Sends the deferred acknowledgements within acknowledgement_interval.
+  void expedite_acknowledgements();
+  // Returns true if the last round was long enough for deferred acknowledgements.
+  [[nodiscard]] bool has_long_rounds() const { return has_long_rounds_; }
 
   // Returns the mean time until `peer` acknowledges a frame.
   [[nodiscard]] Duration get_mean_delay(NodeId peer) const;
@@ -51,7 +62,7 @@ class AttemptLinks {
   [[nodiscard]] bool owes_acknowledgement() const;
   [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }
 
-  // A peer is awaited while it owes a frame, credit or an acknowledgement.
+  // A peer is awaited while it owes a frame, credit or a prompt acknowledgement.
   void set_awaited(NodeId peer, bool owes_frame);
 
   // A false suspicion repeats a round, so long rounds tolerate more silence.
@@ -74,6 +85,11 @@ class AttemptLinks {
     std::uint64_t received_frame_count = 0;
     std::uint64_t direct_frame_count = 0;  // Those received without a relay, duplicates included.
     std::uint64_t acknowledged_count = 0;  // The last direct_frame_count that was sent.
+    Duration acknowledgement_time{};       // The tick_time_ at which an owed one is due.
+    std::uint64_t confirmed_count = 0;     // The last acknowledged_count that was received.
+    TimePoint used_until = TimePoint::min();  // It counts toward MemoryPlan::link_count.
+    TimePoint open_until = TimePoint::min();
+    TimePoint next_request_time = TimePoint::min();
     HedgeBuffer hedge_buffer;
     std::uint64_t sent_bytes = 0;
     std::uint64_t send_limit = kInitialCredit;  // A frame may start, not end, below it.
@@ -83,19 +99,26 @@ class AttemptLinks {
     std::uint64_t queued_bytes = 0;
     bool owes_frame = false;
     std::uint64_t delivered_count = 0;    // The sent frames that are known to have arrived.
+    std::uint64_t prompt_count = 0;       // sent_frame_count after the last frame with kPrompt.
     std::uint64_t probed_count = 0;       // sent_frame_count after the last send_probe.
     std::uint64_t undelivered_bytes = 0;  // An upper bound.
 
     [[nodiscard]] bool has_undelivered_frames() const { return delivered_count < sent_frame_count; }
-    [[nodiscard]] bool is_awaited() const {
-      return owes_frame || !queue.empty() || has_undelivered_frames();
+    [[nodiscard]] bool owes_acknowledgement() const {
+      return acknowledged_count < direct_frame_count;
     }
+    [[nodiscard]] bool is_awaited() const {
+      return owes_frame || !queue.empty() || delivered_count < prompt_count;
+    }
+    [[nodiscard]] bool is_idle() const { return !is_awaited() && !has_undelivered_frames(); }
   };
 
   Link& get_link(NodeId peer) { return links_.try_emplace(peer, node_).first->second; }
   Link& set_boot_id(NodeId peer, BootId boot_id);
   std::string encode_link_frame(Link& link, Frame frame);
   void send_message(NodeId receiver, Channel channel, std::string message);
+  void send_unnumbered_frame(NodeId peer, Link& link, FrameKind kind);
+  [[nodiscard]] bool can_open_link(NodeId peer) const;
   void hedge_frames(NodeId peer, Link& link);
   void schedule_acknowledgement_tick();
   void transmit_frame(NodeId peer, Link& link, Frame frame);
@@ -116,6 +139,7 @@ class AttemptLinks {
   int delivery_check_count_ = 0;  // Since the last delivery on any link.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t queued_frame_count_ = 0;
+  bool has_long_rounds_ = false;
   std::unique_ptr<Timer> acknowledgement_timer_;
   Duration tick_time_{};  // Advances only with that timer, so not while this node is paused.
 };

@@ -16,7 +16,7 @@ constexpr int kMaxStallTimeoutCount = 4;
 HedgeBuffer::HedgeBuffer(std::size_t max_byte_count, Duration min_timeout)
     : max_byte_count_(max_byte_count), min_timeout_(min_timeout) {}
 
-void HedgeBuffer::add_frame(const std::string& message, Duration now) {
+void HedgeBuffer::add_frame(const std::string& message, Duration now, Duration deferral) {
   ++frame_count_;
   if (message.size() > max_byte_count_) {
     // The loop below would have the same result, but only after a copy of `message`.
@@ -25,7 +25,7 @@ void HedgeBuffer::add_frame(const std::string& message, Duration now) {
     discarded_count_ = frame_count_;
     return;
   }
-  frames_.push_back({message, now});
+  frames_.push_back({message, now + deferral, deferral > Duration::zero()});
   byte_count_ += message.size();
   while (byte_count_ > max_byte_count_) {
     remove_first_frame();
@@ -38,19 +38,20 @@ void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
     add_delay_sample(std::min(now - stall_start_time_, kMaxStallTimeoutCount * get_timeout()));
   }
   acknowledged_count_ = std::max(acknowledged_count_, frame_count);
-  const auto is_first_acknowledged = [this] {
-    return has_frames() && get_first_sequence() < acknowledged_count_;
-  };
-  if (is_first_acknowledged()) add_delay_sample(now - frames_.front().send_time);
-  while (is_first_acknowledged()) remove_first_frame();
+  bool has_sample = false;
+  for (; has_frames() && get_first_sequence() < acknowledged_count_; remove_first_frame()) {
+    if (!frames_.front().is_deferred && !std::exchange(has_sample, true))
+      add_delay_sample(now - frames_.front().send_time);
+  }
 }
 
 std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
   if (!has_frames() || acknowledged_count_ < discarded_count_) return {};
   if (!is_stalled()) {
-    if (now - frames_.front().send_time < get_timeout()) return {};
-    stall_start_time_ = frames_.front().send_time;
-    stalled_count_ = get_first_sequence() + 1;
+    const auto oldest = std::ranges::min_element(frames_, {}, &SentFrame::send_time);
+    if (now - oldest->send_time < get_timeout()) return {};
+    stall_start_time_ = oldest->send_time;
+    stalled_count_ = get_first_sequence() + (oldest - frames_.begin()) + 1;
     ++stall_count_;
   }
   std::vector<std::string> messages;

@@ -22,7 +22,8 @@ class HedgeBuffer {
   // delay of the acknowledgements, so that a link that is merely slow is not hedged.
   HedgeBuffer(std::size_t max_byte_count, Duration min_timeout);
 
-  void add_frame(const std::string& message, Duration now);
+  // A positive `deferral` is added to the frame's timeout, and its delay is not measured.
+  void add_frame(const std::string& message, Duration now, Duration deferral = {});
   // Takes the count of frames that have arrived over the link itself. Ignores an outdated count.
   void acknowledge_frames(std::uint64_t frame_count, Duration now);
 
@@ -38,7 +39,8 @@ class HedgeBuffer {
  private:
   struct SentFrame {
     std::string message;
-    Duration send_time;
+    Duration send_time;  // Plus the deferral.
+    bool is_deferred = false;
   };
 
   [[nodiscard]] bool has_frames() const { return !frames_.empty(); }

@@ -1,5 +1,6 @@
 #include "engine/exchange/round_exchange.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -18,19 +19,59 @@ RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
       grid_(std::move(grid)),
       slot_(slot),
       handle_routed_run_(std::move(handle_routed_run)),
+      direct_(links, node, state, slot, std::bind_front(&RoundExchange::relay_routed_runs, this)),
+      marked_slots_(grid_.get_width()),
       sealed_slots_(grid_.get_width()) {
   if (grid_.get_stage_count() > 1) record_probe("engine.multistage_round");
   for (std::size_t stage = 0; stage < grid_.get_stage_count(); ++stage) {
-    missing_marker_counts_.push_back(0);
     for (const Slot peer_slot : grid_.list_group(slot_, stage)) {
       if (peer_slot != slot_) add_peer(state, peer_slot, stage).is_receiver = true;
     }
-    for (const Slot peer_slot : grid_.list_senders(slot_, stage)) {
-      if (peer_slot == slot_) continue;
-      links_.set_awaited(add_peer(state, peer_slot, stage).node_id, true);
-      ++missing_marker_counts_.back();
-    }
+    std::vector<Slot>& senders = senders_.emplace_back(grid_.list_senders(slot_, stage));
+    std::erase(senders, slot_);
+    std::ranges::rotate(senders, std::ranges::upper_bound(senders, slot_));
+    for (const Slot peer_slot : senders) add_peer(state, peer_slot, stage);
+    missing_marker_counts_.push_back(senders.size());
+    watch_senders(stage);
   }
+  choose_measured_peers();
+}
+
+// An awaited peer is pinged while it is silent, which on all links would be half of a long round's
+// messages. A failed member is still awaited from the round's start, by its predecessors.
+void RoundExchange::watch_senders(std::size_t stage) {
+  constexpr std::size_t kWatchedSenderCount = 3;
+  std::size_t watched_count = 0;
+  for (const Slot slot : senders_[stage]) {
+    const Peer& peer = peers_.at(slot);
+    if (peer.summary) continue;
+    links_.set_awaited(peer.node_id, true);
+    if (++watched_count == kWatchedSenderCount) return;
+  }
+}
+
+void RoundExchange::choose_measured_peers() {
+  const std::size_t count = std::min(node_.tuning.measured_link_count, peers_.size());
+  auto peer = peers_.upper_bound(slot_);
+  for (std::size_t index = 0; index < count; ++index, ++peer) {
+    if (peer == peers_.end()) peer = peers_.begin();
+    peer->second.is_measured = true;
+  }
+}
+
+void RoundExchange::set_deferred_acknowledgements(bool are_permitted) {
+  defers_acknowledgements_ = are_permitted && links_.has_long_rounds();
+  if (!are_permitted) links_.expedite_acknowledgements();
+}
+
+// Only a frame with a prompt acknowledgement is hedged soon. The stall of an early member's frame
+// mostly ends before the round does.
+AcknowledgementMode RoundExchange::choose_acknowledgement_mode(std::size_t stage) const {
+  constexpr std::size_t kSendersPerLateSender = 6;
+  return defers_acknowledgements_ &&
+                 kSendersPerLateSender * missing_marker_counts_[stage] > senders_[stage].size()
+             ? AcknowledgementMode::kDeferred
+             : AcknowledgementMode::kPrompt;
 }
 
 RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slot peer_slot,
@@ -58,8 +99,14 @@ void RoundExchange::enable_watermarks() {
 void RoundExchange::seal_slot(Slot slot, std::size_t stage) {
   if (slot >= sealed_slots_.size())
     throw CorruptDataError(fmt::format("round={}: a watermark has slot={}", round_, slot));
-  sealed_slots_[slot] = true;
+  marked_slots_[slot] = true;
+  update_seal(slot);
   for (; stage < watermarks_.size(); ++stage) watermarks_[stage].summary.add_sealed_slots(slot);
+}
+
+void RoundExchange::update_seal(Slot slot) {
+  if (slot < marked_slots_.size() && marked_slots_[slot] && !direct_.is_awaited(slot))
+    sealed_slots_[slot] = true;
 }
 
 void RoundExchange::send_watermarks() {
@@ -75,15 +122,9 @@ void RoundExchange::send_watermarks() {
 }
 
 void RoundExchange::send_routed_runs(Slot destination, std::string_view routed_runs) {
-  Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
+  const bool is_peer = grid_.get_next_hop(slot_, destination) == destination;
   const auto append_routed_runs = [&](std::string_view bytes) {
-    // The trailers of encode_frame would otherwise reallocate the frame.
-    peer.unsent_routed_runs.reserve(peer.unsent_routed_runs.size() + bytes.size() +
-                                    sizeof(FrameTrailer) + sizeof(SearchMessageType));
-    peer.unsent_routed_runs += bytes;
-    peer.sent_routed_run_bytes += bytes.size();
-    if (peer.unsent_routed_runs.size() >= node_.memory.frame_size)
-      send_frame(peer, FrameKind::kRoutedRuns, 0);
+    is_peer ? relay_routed_runs(destination, bytes) : direct_.send_routed_runs(destination, bytes);
   };
   // Each record fits in a message, but several may not.
   static_assert(kMaxSearchRecordBytes + (2 << 20) < kMaxMessageSize);
@@ -93,10 +134,20 @@ void RoundExchange::send_routed_runs(Slot destination, std::string_view routed_r
   });
 }
 
-void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size) {
+void RoundExchange::relay_routed_runs(Slot destination, std::string_view routed_runs) {
+  Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
+  append_to_frame(routed_runs, peer.unsent_routed_runs);
+  peer.sent_routed_run_bytes += routed_runs.size();
+  if (peer.unsent_routed_runs.size() >= node_.memory.frame_size)
+    send_frame(peer, FrameKind::kRoutedRuns, 0);
+}
+
+void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
+                               AcknowledgementMode mode) {
   const FrameTrailer trailer{.round = round_,
                              .routed_run_bytes = peer.sent_routed_run_bytes,
                              .kind = kind,
+                             .acknowledgement_mode = mode,
                              .summary_size = static_cast<std::uint32_t>(summary_size)};
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
@@ -104,10 +155,13 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
 void RoundExchange::send_summary(std::size_t stage, FrameKind kind,
                                  const wire::RoundSummary& summary) {
   const std::string bytes = summary.SerializeAsString();
+  const AcknowledgementMode mode = kind != FrameKind::kEndMarker && defers_acknowledgements_
+                                       ? AcknowledgementMode::kDeferred
+                                       : choose_acknowledgement_mode(stage);
   for (auto& [slot, peer] : peers_) {
     if (peer.stage != stage || !peer.is_receiver) continue;
-    peer.unsent_routed_runs += bytes;
-    send_frame(peer, kind, bytes.size());
+    append_to_frame(bytes, peer.unsent_routed_runs);
+    send_frame(peer, kind, bytes.size(), peer.is_measured ? AcknowledgementMode::kPrompt : mode);
   }
 }
 
@@ -117,9 +171,12 @@ void RoundExchange::send_report(wire::RoundSummary report) {
     seal_slot(slot_, 0);
   }
   if (!peers_.empty()) {
+    direct_.send_totals(choose_acknowledgement_mode(0));
     std::vector<Duration> delays;
     delays.reserve(peers_.size());
-    for (const auto& [slot, peer] : peers_) delays.push_back(links_.get_mean_delay(peer.node_id));
+    for (const auto& [slot, peer] : peers_) {
+      if (peer.is_measured) delays.push_back(links_.get_mean_delay(peer.node_id));
+    }
     std::ranges::sort(delays);
     // An acknowledgement can take one interval on any link, which the ticks do not resolve.
     const Duration delay =
@@ -129,7 +186,21 @@ void RoundExchange::send_report(wire::RoundSummary report) {
   summary_ = std::move(report);
 }
 
+void RoundExchange::receive_direct_frame(NodeId sender, const Frame& frame) {
+  const Slot sender_slot = direct_.receive_frame(sender, frame);
+  visit_routed_runs(frame.payload, [&](const RoutedRunTrailer& trailer, std::string_view run) {
+    if (trailer.destination != slot_) {
+      throw CorruptDataError(fmt::format("round={}: a direct frame of node {} has destination={}",
+                                         round_, sender, trailer.destination));
+    }
+    unpack_routed_run(trailer, run, handle_routed_run_);
+  });
+  update_seal(sender_slot);
+}
+
 void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
+  if (frame.trailer.round == round_ && frame.trailer.kind == FrameKind::kDirectRuns)
+    return receive_direct_frame(sender, frame);
   const auto sender_slot = slots_by_node_.find(sender);
   if (frame.trailer.round != round_ || sender_slot == slots_by_node_.end() ||
       peers_.at(sender_slot->second).summary) {
@@ -140,14 +211,7 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
 
   std::string_view payload = frame.payload;
   const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);
-  // The digests would reveal a missing routed run only after the input has become a snapshot.
-  peer.received_routed_run_bytes += payload.size();
-  if (peer.received_routed_run_bytes != frame.trailer.routed_run_bytes) {
-    record_probe("engine.missing_routed_run");
-    throw CorruptDataError(
-        fmt::format("round={}: {} of {} routed run bytes of node {} have arrived", round_,
-                    peer.received_routed_run_bytes, frame.trailer.routed_run_bytes, sender));
-  }
+  count_routed_run_bytes(sender, frame, peer.received_routed_run_bytes);
   visit_routed_runs(payload, [&](const RoutedRunTrailer& trailer, std::string_view run) {
     const Slot destination = trailer.destination;
     const bool is_routable = destination == slot_ ||
@@ -157,10 +221,12 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
       throw CorruptDataError(fmt::format("round={}: node {} sent destination={}, role={}", round_,
                                          sender, destination, trailer.role));
     }
-    if (destination == slot_) {
-      unpack_routed_run(trailer, run, handle_routed_run_);
+    if (destination != slot_) {
+      relay_routed_runs(destination, {run.data(), run.size() + sizeof(trailer)});
+    } else if (trailer.tag == kDirectTotalTag) {
+      direct_.receive_total(run);
     } else {
-      send_routed_runs(destination, {run.data(), run.size() + sizeof(trailer)});
+      unpack_routed_run(trailer, run, handle_routed_run_);
     }
   });
   auto parsed_summary = parse_engine_message<wire::RoundSummary>(summary);
@@ -169,10 +235,12 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
     peer.summary = std::move(parsed_summary);
     --missing_marker_counts_[peer.stage];
     links_.set_awaited(sender, false);
+    watch_senders(peer.stage);
   }
 }
 
 void RoundExchange::grant_credits() {
+  direct_.grant_credits();
   // A stage waits only for later stages, so the waits cannot form a cycle.
   std::size_t first_open_stage = 0;
   if (links_.get_queued_bytes() > node_.memory.queue_bytes) {
@@ -204,7 +272,7 @@ std::optional<wire::RoundSummary> RoundExchange::advance_stages() {
     has_sent_stage_markers_ = false;
   }
   // The next round numbers its stages anew, so no frame of this one may still wait for credit.
-  if (links_.has_queued_frames()) return std::nullopt;
+  if (links_.has_queued_frames() || direct_.has_awaited_senders()) return std::nullopt;
   return summary_;
 }
 

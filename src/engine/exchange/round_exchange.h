@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/exchange/attempt_links.h"
+#include "engine/exchange/direct_exchange.h"
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/routed_run.h"
 
@@ -20,18 +21,21 @@ namespace neroli {
 // The member sends its markers of stage s once its own work is done and it has every marker of the
 // earlier stages, because only those stages bring routed runs that it must relay in stage s. With
 // the markers of the last stage, every routed run for it has arrived, and it has every member's
-// report.
+// report. A DirectExchange shortens the route of large volumes.
 //
 // A member is sealed once all its routed runs for this one have arrived. A marker seals the members
 // whose reports it carries. While a relay awaits its last markers, it sends watermarks, which seal
 // the other members whose routed runs it has forwarded.
 class RoundExchange {
  public:
+  // `state` must outlive this object.
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
                 ExchangeGrid grid, Slot slot, RoutedRunHandler handle_routed_run);
 
   // Without this call, which every member makes first, no member becomes sealed.
   void enable_watermarks();
+  // Call it first. `are_permitted` requires that every member takes part in the next round.
+  void set_deferred_acknowledgements(bool are_permitted);
   // By slot.
   [[nodiscard]] const std::vector<bool>& get_sealed_slots() const { return sealed_slots_; }
 
@@ -40,7 +44,7 @@ class RoundExchange {
   // Adds the delay of this member's links to `report`.
   void send_report(wire::RoundSummary report);
 
-  // Takes a kRoutedRuns or kEndMarker frame of this round. Throws CorruptDataError.
+  // Takes a frame with routed runs of this round. Throws CorruptDataError.
   void receive_frame(NodeId sender, const Frame& frame);
 
   // Returns credit for received frames, to the stages whose relayed routed runs are leaving.
@@ -55,6 +59,7 @@ class RoundExchange {
     NodeId node_id = 0;
     std::size_t stage = 0;
     bool is_receiver = false;
+    bool is_measured = false;  // Its acknowledgements are never deferred.
     std::string unsent_routed_runs;
     std::uint64_t sent_routed_run_bytes = 0;
     std::uint64_t received_routed_run_bytes = 0;
@@ -68,8 +73,15 @@ class RoundExchange {
   };
 
   Peer& add_peer(const wire::SearchState& state, Slot peer_slot, std::size_t stage);
-  void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size);
+  void choose_measured_peers();
+  void watch_senders(std::size_t stage);
+  [[nodiscard]] AcknowledgementMode choose_acknowledgement_mode(std::size_t stage) const;
+  void relay_routed_runs(Slot destination, std::string_view routed_runs);
+  void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
+                  AcknowledgementMode mode = AcknowledgementMode::kPrompt);
   void send_summary(std::size_t stage, FrameKind kind, const wire::RoundSummary& summary);
+  void receive_direct_frame(NodeId sender, const Frame& frame);
+  void update_seal(Slot slot);
   // `stage` is the first in which this member forwards the routed runs of `slot`.
   void seal_slot(Slot slot, std::size_t stage);
   void send_watermarks();
@@ -82,10 +94,15 @@ class RoundExchange {
   RoutedRunHandler handle_routed_run_;
   std::map<Slot, Peer> peers_;
   std::map<NodeId, Slot> slots_by_node_;
+  DirectExchange direct_;
+  bool defers_acknowledgements_ = false;
+  // By stage: the other senders, in cyclic order from this member on.
+  std::vector<std::vector<Slot>> senders_;
   std::vector<std::size_t> missing_marker_counts_;  // By stage.
   std::optional<wire::RoundSummary> summary_;       // Merged over the stages before stage_.
   std::size_t stage_ = 0;
   bool has_sent_stage_markers_ = false;
+  std::vector<bool> marked_slots_;  // They are sealed once their direct frames have arrived.
   std::vector<bool> sealed_slots_;
   std::vector<Watermark> watermarks_;  // By stage; empty unless they are enabled.
 };

@@ -194,7 +194,7 @@ void AttemptMember::receive_frame(NodeId sender, Frame frame) {
     if (!receipt.is_new) return;
     if (kind == FrameKind::kJoin) {
       pending_join_ = std::make_unique<wire::Join>(parse_engine_message<wire::Join>(frame.payload));
-    } else if (kind == FrameKind::kRoutedRuns || kind == FrameKind::kEndMarker) {
+    } else if (has_routed_runs(kind)) {
       activity_time_ = environment_.clock->get_time();
       unread_frames_.emplace_back(sender, std::move(frame));
     }

@@ -20,6 +20,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
                                       std::bind_front(&AttemptMember::receive_routed_run, this));
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();
+  round.exchange->set_deferred_acknowledgements(round.plan.keeps_members);
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_entries();
 }

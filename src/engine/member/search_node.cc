@@ -395,7 +395,7 @@ void SearchNode::handle_frame(NodeId sender, std::string message, bool is_relaye
   if (member != members_.end() &&
       (is_failure || trailer.receiver_boot_id == environment_.boot_id)) {
     member->second->receive_frame(sender, {trailer, std::move(message), is_relayed});
-  } else if (!is_failure && trailer.kind != FrameKind::kAcknowledgement) {
+  } else if (has_sequence_number(trailer.kind)) {
     record_probe("engine.frame_of_unknown_attempt");
     send_failure_frame(*environment_.network, sender, trailer.attempt_id,
                        create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,

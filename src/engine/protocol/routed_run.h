@@ -19,6 +19,7 @@ inline constexpr Slot kNoOwner = 0xffff;
 using RoutedRunTag = std::uint32_t;
 inline constexpr RoutedRunTag kNextRoundTag = 0;
 inline constexpr RoutedRunTag kFirstCopyTag = 1U << 20;  // Each copied log entry has its own.
+inline constexpr RoutedRunTag kDirectTotalTag = ~0U;     // See DirectExchange.
 
 // The role of a routed run that holds the EntryHeader of a copy instead of a run.
 inline constexpr std::uint16_t kHeaderRole = kRunRoles.size();

@@ -51,8 +51,10 @@ struct SearchTuning {
   std::uint64_t byte_cost = 7;
   // What each further slot adds to a thin round: 0.1 ms on loopback, 0.6 ms on shared hosts.
   std::uint64_t slot_cost = 300'000;
-  // Larger clusters exchange data only along the rows and columns of their grid.
+  // Larger clusters exchange end markers only along the rows and columns of their grid.
   std::size_t max_mesh_size = 64;
+  // A round's routed runs for one member bypass the grid from this size on.
+  std::size_t min_direct_frame_size = std::size_t{32} << 10;
   // A frame is sent when it reaches this size, or at the end of the depth.
   std::size_t max_frame_size = std::size_t{512} << 10;
 
@@ -85,6 +87,12 @@ struct SearchTuning {
 
   // A member acknowledges frames at this interval, unless its own frames have done so.
   Duration acknowledgement_interval = std::chrono::milliseconds(8);
+  // From this duration of a round on, a frame that does not delay it is acknowledged only by the
+  // next frame in the other direction, or after max_acknowledgement_delay.
+  Duration min_deferring_round_duration = std::chrono::milliseconds(60);
+  Duration max_acknowledgement_delay = std::chrono::seconds(1);
+  // This many links of a member never defer, because they measure its link delay.
+  std::size_t measured_link_count = 5;
   // The least time after which an unacknowledged frame is also sent through a third node.
   Duration min_hedge_timeout = std::chrono::milliseconds(16);
   // An attempt ends when an awaited peer is silent for this long, plus a part of the last round's

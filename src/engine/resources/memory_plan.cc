@@ -41,7 +41,9 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   CHECK(memory_limit_bytes >= kMinMemoryLimitBytes, "memory_limit_bytes={} is below {}",
         memory_limit_bytes, kMinMemoryLimitBytes);
   const std::uint64_t available = memory_limit_bytes - kUnsharedBytes;
-  const std::uint64_t peer_count = std::min<std::uint64_t>(node_count, 64);
+  // Each further link shrinks the frames and windows of all.
+  const std::uint64_t peer_count = std::min<std::uint64_t>(
+      node_count, std::clamp<std::uint64_t>(available / (16 * kMebibyte), 64, 192));
 
   MemoryPlan plan;
   plan.thread_count = count_task_threads(memory_limit_bytes, thread_count);
@@ -52,6 +54,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.task_bytes =
       std::min({thread_share / 6, std::max(kMinLargeTaskBytes, thread_share / 32), kMaxTaskBytes});
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
+  plan.link_count = peer_count - 1;
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
   plan.hedge_bytes = 2 * plan.frame_size;

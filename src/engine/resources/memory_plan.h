@@ -18,6 +18,7 @@ struct MemoryPlan {
   std::uint64_t task_bytes = 0;         // The input and the output of one task.
   std::uint64_t task_buffer_bytes = 0;  // Either of the two.
   std::uint64_t trace_bytes = 0;        // The solution trace of one search.
+  std::size_t link_count = 0;           // The links that have the next three buffers.
   std::size_t frame_size = 0;
   std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.
   std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.

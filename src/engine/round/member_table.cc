@@ -205,6 +205,8 @@ RoundPlan MemberTable::plan_round() {
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
     plan.has_watermarks = has_watermarks();
+    plan.keeps_members = state_.suspension() == wire::SUSPENSION_NONE &&
+                         partition_plan_.grid.get_width() <= partition_plan_.target_shares.size();
     // The round's time says nothing about the speed.
     if (may_build_bound() || state_.has_seeds() || state_.has_partial_results()) load_ = 0;
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {

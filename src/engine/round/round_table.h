@@ -16,6 +16,7 @@ struct RoundPlan {
   std::shared_ptr<const RoundInput> input;
   std::vector<RoundTask> tasks;
   bool has_watermarks = false;  // The members can use them for their lookahead.
+  bool keeps_members = false;   // All of them take part in further rounds.
   std::optional<StepCut> cut;   // Replaces the kept snapshot as the tasks finish.
   CompactionPlanner compaction;
   // For the log, once the round has ended.
