@@ -13,7 +13,7 @@ namespace {
 
 // From the depth of a report to the first depth of a new owner that the report has led to.
 constexpr std::uint32_t kMoveLag = 3;
-constexpr std::uint64_t kFrozenReportCount = 5;
+constexpr std::uint64_t kFrozenReportCount = 2;
 
 // Precondition: the ascending `first_prefixes` start with 0.
 std::size_t find_interval_index(std::span<const KeyWord> first_prefixes, KeyWord prefix) {
@@ -25,6 +25,14 @@ std::size_t count_owners(const PartitionPlan& plan) {
 }
 
 }  // namespace
+
+// Under the `piece` metric, a unit's work can double within two depths. In thin depths, the reports
+// and the driver's plan would be a large part of a round.
+bool is_unit_report_due(const wire::SearchState& state) {
+  constexpr std::uint64_t kThinWorkDivisor = 8;
+  return state.depth() % 2 == 0 ||
+         kThinWorkDivisor * state.work_nanoseconds() >= state.max_work_nanoseconds();
+}
 
 std::size_t choose_unit_count(std::size_t member_count) {
   constexpr std::size_t kUnitsPerMember = 48;

@@ -12,8 +12,6 @@
 
 namespace neroli {
 
-// The members report the work of each unit at every depth that is a multiple of this.
-inline constexpr std::uint64_t kUnitReportInterval = 2;
 inline constexpr float kMicrosecondsPerTableLoad = 2;
 
 // Returns true if a widening divides all units anew. Moving most of them one at a time would
@@ -21,6 +19,9 @@ inline constexpr float kMicrosecondsPerTableLoad = 2;
 constexpr bool is_partition_replaced(std::size_t old_owner_count, std::size_t owner_count) {
   return 2 * owner_count >= 3 * old_owner_count;
 }
+
+// Returns true if the members report the work of each unit in the step of `state`.
+bool is_unit_report_due(const wire::SearchState& state);
 
 // The result changes only if `member_count` changes by a large factor.
 std::size_t choose_unit_count(std::size_t member_count);

@@ -196,8 +196,10 @@ class UnitMover {
 
 void partition_units(std::span<Unit> units, std::span<const std::uint32_t> shares) {
   // Neighbors reach their peak together, so a slot with distant intervals needs fewer moves. Each
-  // further interval adds traffic.
-  constexpr double kIntervalsPerSlot = 2;
+  // further interval adds traffic. The more slots there are, the more the busiest one exceeds the
+  // mean, and the more of a unit's neighbors are remote in any case.
+  const double intervals_per_slot =
+      std::max(2.0, std::round(0.7 * std::cbrt(static_cast<double>(shares.size()))));
   const auto get_weight = [](const Unit& unit) { return double{unit.table_cost + unit.work[0]}; };
   double total_weight = 0;
   for (const Unit& unit : units) total_weight += get_weight(unit);
@@ -206,7 +208,7 @@ void partition_units(std::span<Unit> units, std::span<const std::uint32_t> share
   double weight = 0;
   for (Unit& unit : units) {
     const double center = (weight + (get_weight(unit) / 2)) / total_weight;
-    const double share = std::fmod(kIntervalsPerSlot * center, 1) * share_ends.back();
+    const double share = std::fmod(intervals_per_slot * center, 1) * share_ends.back();
     unit.owner = std::ranges::upper_bound(share_ends, share) - share_ends.begin();
     weight += get_weight(unit);
   }

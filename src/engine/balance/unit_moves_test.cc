@@ -84,5 +84,11 @@ TEST_F(UnitMovesTest, PartitionGivesEachSlotTwoIntervalsOfItsShare) {
   EXPECT_EQ(count_units(2), 64);
 }
 
+TEST_F(UnitMovesTest, PartitionGivesManySlotsMoreIntervals) {
+  units.resize(16'384, units.back());
+  partition_units(units, Shares(600, 1));
+  EXPECT_EQ(list_range_owners().size(), 6 * 600);
+}
+
 }  // namespace
 }  // namespace neroli

@@ -497,6 +497,11 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
   report_.add_thread_speeds(speed.get_speed());
   report_.add_thread_counts(thread_count);
+  // A lookahead cannot know this yet, so all tasks report their units.
+  if (!is_unit_report_due(state_)) {
+    report_.clear_unit_prefixes();
+    report_.clear_unit_microseconds();
+  }
   const bool is_alone =
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
   const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&

@@ -109,8 +109,7 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   summary.set_table_nanoseconds(summary.table_nanoseconds() + output.table_nanoseconds);
   for (const PrefixWork& work : output.prefix_work)
     summary.set_work_nanoseconds(summary.work_nanoseconds() + work.nanoseconds);
-  if (input.unit_prefixes && input.depth % kUnitReportInterval == 0)
-    report_unit_work(*input.unit_prefixes, output.prefix_work, summary);
+  if (input.unit_prefixes) report_unit_work(*input.unit_prefixes, output.prefix_work, summary);
   count_neighbors(*input.context->space, output.sample_keys, counters);
   if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
   for (const RunRole role : kStepOutputRoles) {
