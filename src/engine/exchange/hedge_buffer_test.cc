@@ -35,6 +35,21 @@ TEST_F(HedgeBufferTest, TimeoutOfFirstFrameHedgesAllFramesOnce) {
   EXPECT_THAT(buffer.take_overdue_frames(1s), IsEmpty());
 }
 
+TEST_F(HedgeBufferTest, DeferredFrameTimesOutLaterAndIsNotMeasured) {
+  buffer.add_frame("1", 100ms, 1s);
+  buffer.acknowledge_frames(2, 900ms);
+  EXPECT_EQ(buffer.get_mean_delay(), 5ms);
+  buffer.add_frame("2", 1s, 1s);
+  EXPECT_THAT(buffer.take_overdue_frames(2019ms), IsEmpty());
+  EXPECT_THAT(buffer.take_overdue_frames(2020ms), ElementsAre("2"));
+}
+
+TEST_F(HedgeBufferTest, TimeoutOfPromptFrameHedgesEarlierDeferredFrame) {
+  buffer.add_frame("1", 100ms, 1s);
+  buffer.add_frame("2", 200ms);
+  EXPECT_THAT(buffer.take_overdue_frames(220ms), ElementsAre("1", "2"));
+}
+
 TEST_F(HedgeBufferTest, HedgesWithoutDelayUntilStalledFrameIsAcknowledged) {
   buffer.add_frame("1", 100ms);
   ASSERT_THAT(buffer.take_overdue_frames(120ms), ElementsAre("1"));
