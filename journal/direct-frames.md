@@ -5,3 +5,4 @@
 1. Where does the processor time of `hold-170g` go on 64 × 1, where it takes 122 s and the prototype 79?
 2. What do the first depths of `stairwell-piece` cost per position and member there, in time, bytes and memory?
 3. How is the work of `stairwell-piece` and of trays beyond one machine's memory spread over bands and depths, and what does the event thread of an 8-core node do?
+4. What do fewer pings and acknowledgements, direct frames and the balancer's changes each gain on 64 × 1?
