@@ -52,7 +52,7 @@ struct SearchTuning {
   // What each further slot adds to a thin round: 0.1 ms on loopback, 0.6 ms on shared hosts.
   std::uint64_t slot_cost = 300'000;
   // Larger clusters exchange end markers only along the rows and columns of their grid.
-  std::size_t max_mesh_size = 64;
+  std::size_t max_mesh_size = 32;
   // A round's routed runs for one member bypass the grid from this size on.
   std::size_t min_direct_frame_size = std::size_t{32} << 10;
   // A frame is sent when it reaches this size, or at the end of the depth.
