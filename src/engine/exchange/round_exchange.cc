@@ -50,12 +50,13 @@ void RoundExchange::watch_senders(std::size_t stage) {
   }
 }
 
+// They are spread out, because adjacent slots often have a high load together.
 void RoundExchange::choose_measured_peers() {
   const std::size_t count = std::min(node_.tuning.measured_link_count, peers_.size());
-  auto peer = peers_.upper_bound(slot_);
-  for (std::size_t index = 0; index < count; ++index, ++peer) {
-    if (peer == peers_.end()) peer = peers_.begin();
-    peer->second.is_measured = true;
+  const std::size_t first_index = std::distance(peers_.begin(), peers_.upper_bound(slot_));
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t offset = (first_index + (index * peers_.size() / count)) % peers_.size();
+    std::next(peers_.begin(), static_cast<std::ptrdiff_t>(offset))->second.is_measured = true;
   }
 }
 
