@@ -35,9 +35,10 @@ bool is_unit_report_due(const wire::SearchState& state) {
 }
 
 std::size_t choose_unit_count(std::size_t member_count) {
-  constexpr std::size_t kUnitsPerMember = 48;
+  constexpr std::size_t kUnitsPerMember = 96;
   constexpr std::size_t kMinUnitCount = 256;
-  return std::max(std::bit_floor(kUnitsPerMember * member_count), kMinUnitCount);
+  constexpr std::size_t kMaxUnitCount = 32'768;  // The driver plans them in about 30 ms.
+  return std::clamp(std::bit_floor(kUnitsPerMember * member_count), kMinUnitCount, kMaxUnitCount);
 }
 
 std::vector<KeyWord> list_unit_prefixes(const LoadProfile& table_loads, std::size_t unit_count) {
