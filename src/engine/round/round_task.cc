@@ -395,6 +395,11 @@ void run_task(const RoundInput& input, TransferTask& task, TaskResult& result) {
 // Replaces `task_indices` with those of the tasks whose bounds overlap a chunk of `index`.
 void list_reading_tasks(const Run& index, std::span<const KeyWord> last_prefixes,
                         std::vector<std::size_t>& task_indices) {
+  // Another core has written the index, and the searches below would miss the cache in sequence.
+  constexpr std::size_t kMaxPrefetchedChunkCount = 256;
+  for (std::size_t chunk = 0; chunk < std::min(index.chunks.size(), kMaxPrefetchedChunkCount);
+       chunk += 2)
+    __builtin_prefetch(&index.chunks[chunk]);
   task_indices.clear();
   auto last_prefix = last_prefixes.begin();
   for (auto chunk = index.chunks.begin(); chunk != index.chunks.end(); ++last_prefix) {
