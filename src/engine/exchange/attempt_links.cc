@@ -279,10 +279,12 @@ void AttemptLinks::schedule_delivery_check() {
 
 void AttemptLinks::check_deliveries() {
   std::optional<NodeId> stalled_peer;
+  std::map<NodeId, int>& report_counts = counters_->stall_report_counts;
   std::uint64_t undelivered_bytes = 0;
   for (auto& [peer, link] : links_) {
     if (!link.has_undelivered_frames()) continue;
-    stalled_peer = peer;
+    // If this node is the cause, it shows sooner if each attempt suspects another peer.
+    if (!stalled_peer || report_counts[peer] <= report_counts[*stalled_peer]) stalled_peer = peer;
     undelivered_bytes += link.undelivered_bytes;
     if (delivery_check_count_ > 0) send_probe(peer, link);
   }
@@ -293,6 +295,7 @@ void AttemptLinks::check_deliveries() {
       timeout + std::chrono::floor<std::chrono::seconds>(node_.tuning.max_time_per_byte *
                                                          undelivered_bytes)) {
     record_probe("engine.stalled_link");
+    ++report_counts[*stalled_peer];
     handle_failure_(suspect_peer(*stalled_peer, "frames have stopped arriving"));
   }
 }

@@ -97,6 +97,7 @@ struct JobCounters {
   ReadErrors read_errors;
   bool is_disk_excluded = false;               // By the last invitation, for its read errors.
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
+  std::map<NodeId, int> stall_report_counts;   // By suspect; see AttemptLinks::check_deliveries.
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
   std::map<NodeId, std::uint64_t> late_expansion_counts;
 };
