@@ -27,7 +27,7 @@ TEST(RoundWidthTest, NarrowsOnlyIfThatRepaysTheTables) {
                         {});
   };
   EXPECT_EQ(choose_width_of_64(300), 64);
-  EXPECT_EQ(choose_width_of_64(200), 20);
+  EXPECT_EQ(choose_width_of_64(200), 16) << "the fastest width is 20, and a row has 8 slots";
 }
 
 TEST(RoundWidthTest, FirstRowFillsBeforeTheOthers) {
