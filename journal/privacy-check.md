@@ -23,9 +23,12 @@ data and cluster directories for it.
 | Another's job looks like an unknown ID. | Equal replies on each route and batch, by ID and prefix, before and after its deletion. A single read is also equal on a node that is cut off. |
 | One key and puzzle of two designers give two searches. | Different IDs, and no stored result |
 | Stores of 0.3.0, 0.4.0 and 0.4.1 erase. | 300 jobs each, with one node killed; 200 deleted after the upgrade; then an import of the old backup, and the old disk on one node. No marker stayed. Position files of 0.4.1 go too. |
-| A deletion survives faults. | Two designers submitted and deleted 699 jobs, running ones too, during 60 s of kills, pauses, stops and old disks. No confirmed node showed or held one. |
+| A deletion survives faults. | Two designers submitted and deleted 699 jobs on three nodes and 641 on five, running ones too, each during 60 s of kills, pauses, stops and old disks, and one wipe. No confirmed node showed or held one. |
 | A rolled-back volume, a full disk, and a worker that is killed or paused | The node answers 410 or 503. The full node is named until it has space. The worker erases within 4 s of its return. |
 | A partition | The node is named. It showed the result until 1.7 s after the partition, the last 1.1 s as a healthy node, which the manual allows. It refused a revoked token before it was healthy. |
+| `cluster recover` without one of the two nodes that had a tombstone | The third erased the job. |
+| `waiting_reason` names no job of another owner. | Three jobs queued behind four of another designer |
+| Scripts for 0.4.1 work. | Its own tests of credentials, revocations and backups pass, except one assertion of the backup's version number. Its CSV columns are a prefix of today's. |
 | A resize from 3 to 7 nodes, and on to 3 new ones | 181 deletions meanwhile, and a revocation that no file had, held on the new nodes. |
 | Imports in either order | Tombstones first: 11,212 jobs stay deleted. Tombstones last: each is refused by its ID, in 4 s. |
 | A client token is as available as the main one. | With one of three nodes paused or killed, ten concurrent clients had no error and no request over 40 ms. With two paused, a designer's read of a stored result waited 2.5 s once, and the main token's did not. |
