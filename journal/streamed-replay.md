@@ -67,6 +67,16 @@ The cache repays only if about one step in twenty fails, which long steps on ren
 tasks on those seeds would report, so nothing else can tell the difference. I first planned to remove the seeds from the input and run the intervals anyway. An interrupted step would then have
 differed from its replay.
 
+## Faults where mechanisms met
+
+The simulator found three. The digests caught each, so each cost a recovery and no result.
+
+| fault | fix |
+| --- | --- |
+| An abandoned conversion changed the state's representation, and the resumed step then took the units' map for single positions. | The replay remembers the representation of its units. It has no test of its own. |
+| The cache adopted seeds although a later task, which had completed no position, had its input still there. | No other input may lie in the cached intervals. |
+| A spilling member compacted its candidates in a handover's barrier, whose digests nobody adds. | A barrier compacts nothing. |
+
 ## What a cut has read
 
 The digests of a step are sums over all members, so a lost member made them useless for the candidates. Each cut now also carries the digests of its member's runs. Its tasks' reads and its content must add up to them.

@@ -93,5 +93,27 @@ TEST_F(StepCutSnapshotTest, KeepsTheInputOfAnInterruptedTask) {
   EXPECT_FALSE(first_older_run_.expired());
 }
 
+TEST_F(StepCutSnapshotTest, CacheAdoptsSeedsOnlyIfTheyReplaceAllInputOfItsTasks) {
+  const auto resume_step = [&](const Prefixes& older_prefixes) {
+    LogEntry snapshot;
+    *snapshot.header.mutable_covered() = encode_intervals({{0, 29}});
+    snapshot.content.runs[kPreviousRole] = {add_records({3})};
+    StepCache cache;
+    cache.begin_step(snapshot);
+    TaskResult result;
+    result.local_runs[kPreviousRole] = {add_records({4})};
+    cache.add_task(0, {{{0, 9}}, {}}, result);
+    RunTable& runs = snapshot.content.runs;
+    runs[kPrivateRole] = std::exchange(runs[kPreviousRole], {});
+    runs[kCandidateRole] = result.local_runs[kPreviousRole];
+    runs[kOlderRole] = {add_records(older_prefixes)};
+    return cache.begin_step(snapshot);
+  };
+  const StepResults results = resume_step({21});
+  EXPECT_EQ(results.intervals, (IntervalSet{{0, 9}}));
+  EXPECT_EQ(list_prefixes({results.output})[kOlderRole], Prefixes{3});
+  EXPECT_EQ(resume_step({8, 21}).intervals, IntervalSet());
+}
+
 }  // namespace
 }  // namespace neroli
