@@ -181,6 +181,24 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesWithGroups) {
   }
 }
 
+// Only large batches get the bit-sliced generator.
+TEST_F(MoveGeneratorTest, MatchesReferenceOnLargeBatchesUnderCarry) {
+  for (std::uint64_t seed = 1000; seed < 1400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Puzzle puzzle = generate_random_rule_puzzle(seed);
+    if (!puzzle.can_carry) continue;
+    const RuleTable rules(puzzle);
+    const Sample walk = sample_positions(puzzle, rules, 5'000, random_);
+    Sample sample = walk;
+    while (sample.positions.size() < 1100) {
+      std::ranges::copy(walk.positions, std::back_inserter(sample.positions));
+      std::ranges::copy(walk.goals, std::back_inserter(sample.goals));
+    }
+    sample.successors = list_reference_successors(puzzle, sample.positions);
+    check_spaces(puzzle, rules, sample);
+  }
+}
+
 TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesOfEveryKeyWidth) {
   for (std::uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

@@ -26,6 +26,9 @@ inline constexpr std::size_t kMaskKeyCount = 64 * kMaskWordCount;
 struct alignas(64) StoredMask {
   std::array<KeyWord, kMaskWordCount> words;
 
+  [[nodiscard]] bool has_key(std::size_t index) const {
+    return ((words[index % kMaskWordCount] >> (index / kMaskWordCount)) & 1) != 0;
+  }
   void add_key(std::size_t index) {
     words[index % kMaskWordCount] |= KeyWord{1} << (index / kMaskWordCount);
   }

@@ -68,7 +68,7 @@ class GroupGenerator final : public MoveGenerator {
  private:
   using Zones = ZoneSet<kWordCount>;
 
-  static constexpr std::size_t kMaxBatchSize = 512;
+  static constexpr std::size_t kMaxBatchSize = 1024;
   static constexpr std::size_t kMaxCellCount = 64 * Bitboard::kMaxWordCount;
   // A group's ID has the class and the anchor of each member. The open directions precede them, and
   // spread the entries of one placement over several buckets.

@@ -50,6 +50,11 @@ struct GroupTables {
     std::vector<std::uint64_t> empty_zones;
   };
 
+  [[nodiscard]] std::vector<std::uint16_t> list_covered_zones(std::size_t class_index,
+                                                              std::size_t anchor) const {
+    return zones.list_zones(*classes[class_index].covered_zones, anchor);
+  }
+
   ZoneMap zones;
   std::vector<Class> classes;
   std::vector<GoalTest> goals;

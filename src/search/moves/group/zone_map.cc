@@ -1,6 +1,7 @@
 #include "search/moves/group/zone_map.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace neroli {
 
@@ -46,6 +47,16 @@ void ZoneMap::split_zones(CellIndex anchor, std::span<const int> offsets,
 void ZoneMap::add_cell(std::size_t cell, std::span<std::uint64_t> zones) const {
   const int zone = zone_by_cell_[cell];
   if (zone != kNoZone) zones[zone / 64] |= std::uint64_t{1} << (zone % 64);
+}
+
+std::vector<std::uint16_t> ZoneMap::list_zones(std::span<const std::uint64_t> sets,
+                                               std::size_t index) const {
+  std::vector<std::uint16_t> zones;
+  for (std::size_t word = 0; word < word_count_; ++word) {
+    for (std::uint64_t bits = sets[(index * word_count_) + word]; bits != 0; bits &= bits - 1)
+      zones.push_back(static_cast<std::uint16_t>((word * 64) + std::countr_zero(bits)));
+  }
+  return zones;
 }
 
 std::vector<std::uint64_t> ZoneMap::map_offsets(const BoardLayout& layout,

@@ -27,6 +27,10 @@ class ZoneMap {
   // Adds the zone of `cell` to `zones`. A cell that no piece can enter has none.
   void add_cell(std::size_t cell, std::span<std::uint64_t> zones) const;
 
+  // Returns the zones of element `index` of an array of zone sets, ascending.
+  [[nodiscard]] std::vector<std::uint16_t> list_zones(std::span<const std::uint64_t> sets,
+                                                      std::size_t index) const;
+
   // Returns one zone set per CellIndex: the zones of the cells at `offsets` from it. The set is
   // empty unless the cell is an anchor of `board_class`.
   [[nodiscard]] std::vector<std::uint64_t> map_offsets(const BoardLayout& layout,

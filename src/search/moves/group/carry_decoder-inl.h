@@ -1,0 +1,185 @@
+// Turns a batch of keys into one mask per placement of a CarryPlan and per zone.
+// Highway includes this file once per target.
+
+#if defined(NEROLI_SEARCH_CARRY_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_CARRY_DECODER_INL_H
+#undef NEROLI_SEARCH_CARRY_DECODER_INL_H
+#else
+#define NEROLI_SEARCH_CARRY_DECODER_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "search/keys/key_buffer.h"
+#include "search/moves/group/carry_plan.h"
+#include "search/moves/simd_key_mask-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+// Has the padding that list_mask_keys needs.
+using KeyIndexArray = std::array<KeyWord, kMaskKeyCount + kWordLaneCount>;
+
+// Returns the indices of the keys of `mask` in any order, as a part of `indices`.
+HWY_INLINE std::span<const KeyWord> list_mask_keys(KeyMask mask, KeyIndexArray& indices) {
+  KeyWord* end = indices.data();
+  const WordVector one = broadcast_word(1);
+  while (!mask.is_empty()) {
+    HWY_UNROLL(4)
+    for (std::size_t index = 0; index < KeyMask::kVectorCount; ++index) {
+      const WordVector bits = mask.vectors[index];
+      const WordVector rows = count_bits(hn::AndNot(bits, bits - one));
+      const WordVector keys = hn::ShiftLeft<std::countr_zero(kMaskWordCount)>(rows) +
+                              hn::Iota(kWordTag, index * kWordLaneCount);
+      end += store_compressed(keys, is_nonzero(bits), end);
+      mask.vectors[index] = bits & (bits - one);
+    }
+  }
+  return {indices.data(), end};
+}
+
+class CarryDecoder {
+ public:
+  CarryDecoder(const BoardLayout& layout, const GroupTables& tables, const CarryPlan& plan)
+      : layout_(layout),
+        tables_(tables),
+        plan_(plan),
+        columns_(layout.key_word_count * kMaskKeyCount),
+        bit_masks_(columns_.size()),
+        class_masks_(plan.first_class_placements.back()),
+        kind_masks_(plan.zones_by_placement.size()),
+        zone_masks_(tables.zones.get_zone_count()),
+        value_masks_(std::bit_ceil(tables.classes.front().anchors.size())),
+        key_(layout.key_word_count) {
+    // An empty result must be followed by padding too.
+    goal_keys_.reserve_words(0);
+  }
+
+  // Precondition: `keys` has at most kMaskKeyCount keys.
+  HWY_NOINLINE void decode_keys(std::span<const KeyWord> keys) {
+    load_columns(keys);
+    for (std::vector<StoredMask>* masks : {&class_masks_, &kind_masks_, &zone_masks_})
+      fill_masks(*masks, create_empty_mask());
+    for (const CarryPlan::Kind& kind : plan_.kinds) {
+      for (const std::size_t class_index : kind.class_indices) {
+        const std::span masks = decode_class(class_index);
+        for (std::size_t rank = 0; rank < masks.size(); ++rank)
+          add_keys(load_mask(masks[rank]), kind_masks_[kind.first_placement + rank]);
+      }
+    }
+    for (std::size_t placement = 0; placement < kind_masks_.size(); ++placement) {
+      const KeyMask mask = load_mask(kind_masks_[placement]);
+      if (mask.is_empty()) continue;
+      for (const std::uint16_t zone : plan_.zones_by_placement[placement])
+        add_keys(mask, zone_masks_[zone]);
+    }
+  }
+
+  // Returns word `word_index` of each key, without the prefix hash.
+  [[nodiscard]] const KeyWord* get_column(std::size_t word_index) const {
+    return &columns_[word_index * kMaskKeyCount];
+  }
+  [[nodiscard]] const StoredMask& get_class_mask(std::size_t class_index, std::size_t rank) const {
+    return class_masks_[plan_.first_class_placements[class_index] + rank];
+  }
+  [[nodiscard]] const StoredMask& get_kind_mask(std::size_t placement) const {
+    return kind_masks_[placement];
+  }
+  // Returns, by zone, the keys in which a piece covers it.
+  [[nodiscard]] std::span<const StoredMask> get_zone_masks() const { return zone_masks_; }
+
+  // Precondition: `keys` were decoded last.
+  HWY_NOINLINE std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) {
+    KeyMask goals = create_empty_mask();
+    for (const CarryPlan::Goal& goal : plan_.goals) {
+      KeyMask matches = load_mask(all_keys_);
+      for (const std::vector<std::uint16_t>& placements : goal.placements) {
+        KeyMask placed = create_empty_mask();
+        for (const std::uint16_t placement : placements)
+          placed = placed | load_mask(class_masks_[placement]);
+        matches = matches & placed;
+      }
+      for (const std::uint16_t zone : goal.empty_zones)
+        matches = matches.remove_keys(load_mask(zone_masks_[zone]));
+      goals = goals | matches;
+    }
+    goal_keys_.clear();
+    for (const std::size_t index : list_mask_keys(goals, indices_))
+      goal_keys_.append_words(keys.subspan(index * key_.size(), key_.size()));
+    return goal_keys_.get_words();
+  }
+
+ private:
+  void load_columns(std::span<const KeyWord> keys) {
+    const std::size_t word_count = key_.size();
+    const std::size_t key_count = keys.size() / word_count;
+    if (word_count == 1) std::ranges::copy(keys, columns_.begin());
+    for (std::size_t index = 0; word_count > 1 && index < key_count; ++index) {
+      std::copy_n(&keys[index * word_count], word_count, key_.begin());
+      layout_.prefix_hash.toggle_hash(key_);
+      for (std::size_t word = 0; word < word_count; ++word)
+        columns_[(word * kMaskKeyCount) + index] = key_[word];
+    }
+    for (std::size_t word = 0; word < word_count; ++word)
+      transpose_column(get_column(word), &bit_masks_[word * kMaskKeyCount]);
+    for (std::size_t word = 0; word < kMaskWordCount; ++word) {
+      const std::size_t bit_count = (key_count + kMaskWordCount - 1 - word) / kMaskWordCount;
+      all_keys_.words[word] = bit_count == 64 ? ~KeyWord{0} : (KeyWord{1} << bit_count) - 1;
+    }
+  }
+
+  // Returns the class's masks.
+  std::span<const StoredMask> decode_class(std::size_t class_index) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    const std::span masks(&class_masks_[plan_.first_class_placements[class_index]],
+                          tables_.classes[class_index].cell_by_rank.size());
+    for (const KeyField& field : board_class.rank_fields) {
+      // After each bit, element v has the keys whose field has v in the bits so far.
+      value_masks_[0] = all_keys_;
+      for (std::size_t count = 1; count < masks.size(); count *= 2) {
+        const KeyMask has_bit = load_bit_mask(field, std::countr_zero(count));
+        for (std::size_t value = 0; value < count; ++value) {
+          const KeyMask keys = load_mask(value_masks_[value]);
+          store_mask(keys.remove_keys(has_bit), value_masks_[value]);
+          store_mask(keys & has_bit, value_masks_[count + value]);
+        }
+      }
+      for (std::size_t rank = 0; rank < masks.size(); ++rank)
+        add_keys(load_mask(value_masks_[rank]), masks[rank]);
+    }
+    std::size_t rank = 0;
+    for (const BitmapField& bitmap : board_class.bitmap_fields) {
+      for (int bit = 0; bitmap.field.value_mask >> bit != 0; ++bit)
+        store_mask(load_bit_mask(bitmap.field, bit) & load_mask(all_keys_), masks[rank++]);
+    }
+    return masks;
+  }
+
+  [[nodiscard]] HWY_INLINE KeyMask load_bit_mask(const KeyField& field, int bit) const {
+    return load_mask(&bit_masks_[((field.word_index * 64) + field.shift + bit) * kMaskWordCount]);
+  }
+
+  const BoardLayout& layout_;
+  const GroupTables& tables_;
+  const CarryPlan& plan_;
+
+  StoredMask all_keys_{};
+  std::vector<KeyWord> columns_;
+  std::vector<KeyWord> bit_masks_;  // One mask per bit of a key.
+  std::vector<StoredMask> class_masks_;
+  std::vector<StoredMask> kind_masks_;
+  std::vector<StoredMask> zone_masks_;
+  std::vector<StoredMask> value_masks_;
+  Key key_;
+  KeyIndexArray indices_{};
+  KeyBuffer goal_keys_;
+};
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

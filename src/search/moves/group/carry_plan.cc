@@ -1,0 +1,168 @@
+#include "search/moves/group/carry_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+// A mask of keys takes 128 bytes of each generator.
+constexpr std::size_t kMaxPlacementCount = 2048;
+// Bounds the time of planning: the zones of all stops of all groups.
+constexpr std::size_t kMaxStopZoneCount = 1 << 18;
+// The same for the nodes and conjunctions of all graphs.
+constexpr std::size_t kMaxGraphSize = 1 << 16;
+
+class CarryPlanner {
+ public:
+  explicit CarryPlanner(const GroupTables& tables) : tables_(tables) {}
+
+  std::optional<CarryPlan> build_plan() && {
+    plan_.first_class_placements.push_back(0);
+    for (const GroupTables::Class& table : tables_.classes) {
+      plan_.first_class_placements.push_back(plan_.first_class_placements.back() +
+                                             table.cell_by_rank.size());
+    }
+    if (plan_.first_class_placements.back() > kMaxPlacementCount) return std::nullopt;
+    for (std::size_t index = 0; index < tables_.classes.size(); ++index) add_to_kind(index);
+    for (const CarryPlan::Kind& kind : plan_.kinds) {
+      for (const CellIndex anchor : get_table(kind).cell_by_rank) {
+        if (!add_carrier_stop(kind.class_indices.front(), anchor)) return std::nullopt;
+      }
+    }
+    for (const auto& [members, stops] : stops_by_members_) {
+      if (!add_group(members, stops)) return std::nullopt;
+    }
+    for (const GroupTables::GoalTest& test : tables_.goals) add_goal(test);
+    return std::move(plan_);
+  }
+
+ private:
+  using ZoneList = std::vector<std::uint16_t>;
+
+  [[nodiscard]] const GroupTables::Class& get_table(const CarryPlan::Kind& kind) const {
+    return tables_.classes[kind.class_indices.front()];
+  }
+
+  void add_to_kind(std::size_t class_index) {
+    const GroupTables::Class& table = tables_.classes[class_index];
+    const auto is_alike = [](const GroupTables::Anchor& left, const GroupTables::Anchor& right) {
+      return left.steps == right.steps && left.is_stop == right.is_stop;
+    };
+    const auto match = std::ranges::find_if(plan_.kinds, [&](const CarryPlan::Kind& kind) {
+      return get_table(kind).covered_zones == table.covered_zones &&
+             get_table(kind).pocket_zones == table.pocket_zones &&
+             std::ranges::equal(get_table(kind).anchors, table.anchors, is_alike);
+    });
+    const std::size_t kind_index = match - plan_.kinds.begin();
+    if (match == plan_.kinds.end()) {
+      plan_.kinds.push_back({{}, plan_.zones_by_placement.size()});
+      unused_piece_counts_.push_back(0);
+      for (const CellIndex anchor : table.cell_by_rank)
+        plan_.zones_by_placement.push_back(tables_.list_covered_zones(class_index, anchor));
+    }
+    plan_.kinds[kind_index].class_indices.push_back(class_index);
+    unused_piece_counts_[kind_index] += table.pieces.count;
+    kind_by_class_.push_back(kind_index);
+  }
+
+  [[nodiscard]] std::size_t find_placement(const GroupMember& member, CellIndex anchor) const {
+    return plan_.kinds[kind_by_class_[member.class_index]].first_placement +
+           tables_.classes[member.class_index].anchors[anchor + member.offset].rank;
+  }
+
+  // This and the next two functions return false if the plan exceeds a limit.
+  bool add_carrier_stop(std::size_t class_index, CellIndex anchor) {
+    const std::vector<std::uint64_t>& pockets = tables_.classes[class_index].pocket_zones;
+    std::vector<GroupMember> candidates;
+    if (!pockets.empty()) {
+      const ZoneList pocket = tables_.zones.list_zones(pockets, anchor);
+      for (const CarryPlan::Kind& kind : plan_.kinds) {
+        std::size_t placement = kind.first_placement;
+        for (const CellIndex stop : get_table(kind).cell_by_rank) {
+          if (std::ranges::includes(pocket, plan_.zones_by_placement[placement++]))
+            candidates.push_back({kind.class_indices.front(), stop - anchor});
+        }
+      }
+    }
+    std::vector<GroupMember> members;
+    return add_subsets(anchor, members, {}, {class_index, 0}, candidates);
+  }
+
+  // Adds `anchor` as a stop of `members`, `member` and each subset of `candidates` that can be in
+  // one position. `zones` are those of `members`.
+  bool add_subsets(CellIndex anchor, std::vector<GroupMember>& members, const ZoneList& zones,
+                   const GroupMember& member, std::span<const GroupMember> candidates) {
+    std::size_t& unused_piece_count = unused_piece_counts_[kind_by_class_[member.class_index]];
+    const ZoneList& member_zones = plan_.zones_by_placement[find_placement(member, anchor)];
+    ZoneList all_zones;
+    std::ranges::set_union(zones, member_zones, std::back_inserter(all_zones));
+    stop_zone_count_ += all_zones.size();
+    if (stop_zone_count_ > kMaxStopZoneCount) return false;
+    if (unused_piece_count == 0 || all_zones.size() < zones.size() + member_zones.size())
+      return true;
+    --unused_piece_count;
+    members.push_back(member);
+    stops_by_members_[members].push_back(anchor);
+    for (std::size_t index = 0; index < candidates.size(); ++index) {
+      if (!add_subsets(anchor, members, all_zones, candidates[index],
+                       candidates.subspan(index + 1)))
+        return false;
+    }
+    members.pop_back();
+    ++unused_piece_count;
+    return true;
+  }
+
+  bool add_group(const std::vector<GroupMember>& members, std::span<const CellIndex> stops) {
+    if (stops.size() == 1) return true;
+    std::optional<GroupGraph> graph = build_group_graph(tables_, members, stops);
+    if (!graph) return false;
+    CarryPlan::Group group{members, {}, *std::move(graph), {}};
+    graph_size_ += group.graph.anchors.size() + group.graph.conjunctions.size();
+    for (const GroupMember& member : members)
+      group.member_kinds.push_back(kind_by_class_[member.class_index]);
+    for (const CellIndex anchor : stops) {
+      for (const GroupMember& member : members)
+        group.member_placements.push_back(
+            static_cast<std::uint16_t>(find_placement(member, anchor)));
+    }
+    if (!group.graph.edge_lists.empty()) plan_.groups.push_back(std::move(group));
+    return graph_size_ <= kMaxGraphSize;
+  }
+
+  void add_goal(const GroupTables::GoalTest& test) {
+    CarryPlan::Goal& goal = plan_.goals.emplace_back();
+    goal.empty_zones = tables_.zones.list_zones(test.empty_zones, 0);
+    for (const GroupTables::GoalTest::Placement& required : test.placements) {
+      std::vector<std::uint16_t>& placements = goal.placements.emplace_back();
+      for (std::size_t index = 0; index < tables_.classes.size(); ++index) {
+        const GroupTables::Class& table = tables_.classes[index];
+        if (std::ranges::count(required.pieces, table.pieces.first_index) == 0) continue;
+        for (std::size_t rank = 0; rank < table.cell_by_rank.size(); ++rank) {
+          if (required.anchors[table.cell_by_rank[rank]])
+            placements.push_back(
+                static_cast<std::uint16_t>(plan_.first_class_placements[index] + rank));
+        }
+      }
+    }
+  }
+
+  const GroupTables& tables_;
+  CarryPlan plan_;
+  std::vector<std::size_t> kind_by_class_;
+  std::vector<std::size_t> unused_piece_counts_;  // By kind: those that are not in `members`.
+  std::map<std::vector<GroupMember>, std::vector<CellIndex>> stops_by_members_;
+  std::size_t stop_zone_count_ = 0;
+  std::size_t graph_size_ = 0;
+};
+
+}  // namespace
+
+const CarryPlan* LazyCarryPlan::get_plan() const {
+  std::call_once(once_flag_, [&] { plan_ = CarryPlanner(tables_).build_plan(); });
+  return plan_ ? &*plan_ : nullptr;
+}
+
+}  // namespace neroli
