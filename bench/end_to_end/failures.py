@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -19,7 +20,17 @@ from end_to_end.workload import WORKLOAD_DIRECTORY, check_job, load_workload
 
 POLL_SECONDS = 0.05
 START_TIMEOUT_SECONDS = 60
-MEASUREMENTS = ("workers", "replace-workers", "lose-workers", "lose-node", "wipe-nodes")
+MEASUREMENTS = (
+    "workers",
+    "replace-workers",
+    "lose-workers",
+    "lose-node",
+    "wipe-nodes",
+    "slow-node",
+    "stop-node",
+)
+SLOWDOWN_FACTOR = 5
+THROTTLE_PERIOD_SECONDS = 0.02
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -28,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("measurements", nargs="+", choices=MEASUREMENTS)
     add("--binary", type=Path, default=WORKLOAD_DIRECTORY.parent / "build" / "neroli")
     add("--workload", default="sliding-step-2g", help="a name in workloads/, or a TOML file")
+    add("--representation", default="auto", help="default: auto")
     add("--nodes", type=int, default=3, help="default: 3")
     add("--workers", type=int, default=3, help="default: 3")
     add("--threads", type=int, default=1, help="of each node and worker (default: 1)")
@@ -100,6 +112,27 @@ class ProcessCluster:
         return True
 
 
+@contextlib.contextmanager
+def throttle_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
+    """Lets `process` run for only 1 / SLOWDOWN_FACTOR of the time."""
+    stop_event = threading.Event()
+    running_seconds = THROTTLE_PERIOD_SECONDS / SLOWDOWN_FACTOR
+
+    def pause_periodically() -> None:
+        while not stop_event.wait(running_seconds):
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(THROTTLE_PERIOD_SECONDS - running_seconds)
+            process.send_signal(signal.SIGCONT)
+
+    thread = threading.Thread(target=pause_periodically)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 class FailureBenchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
@@ -140,7 +173,8 @@ class FailureBenchmark:
         fault_times = []
         with contextlib.closing(session):
             start_time = time.monotonic()
-            job = session.send_request("POST", "/v1/jobs?force=true", self.workload.puzzle)
+            target = f"/v1/jobs?force=true&representation={self.arguments.representation}"
+            job = session.send_request("POST", target, self.workload.puzzle)
             while job["state"] in PENDING_STATES and time.monotonic() < session.deadline:
                 if inject_fault(job.get("progress", {})):
                     fault_times.append(time.monotonic())
@@ -222,6 +256,30 @@ class FailureBenchmark:
         with self.run_cluster("lose-node", 0, extra_node_count=1) as cluster:
             return self.run_with_loss(cluster, [f"node-{cluster.node_count // 2}"])
 
+    def measure_slow_node(self) -> Json:
+        with (
+            self.run_cluster("slow-node", 0, extra_node_count=1) as cluster,
+            throttle_process(cluster.processes[f"node-{cluster.node_count // 2}"]),
+        ):
+            return self.run_job(cluster, lambda _progress: False)
+
+    def measure_stopped_node(self) -> Json:
+        min_count = self.arguments.fraction * self.workload.expected["reachable_positions"]
+        row: Json = {}
+        with self.run_cluster("stop-node", 0, extra_node_count=1) as cluster:
+
+            def stop_node(progress: Json) -> bool:
+                if row or progress.get("positions_so_far", 0) < min_count:
+                    return False
+                process = cluster.processes[f"node-{cluster.node_count // 2}"]
+                start_time = time.monotonic()
+                process.terminate()
+                process.wait()
+                row["stop_seconds"] = time.monotonic() - start_time
+                return True
+
+            return self.run_job(cluster, stop_node) | row
+
     def run_measurement(self, name: str) -> Iterator[Json]:
         if name == "alone":
             row = self.measure_undisturbed(name, 0)
@@ -233,6 +291,10 @@ class FailureBenchmark:
             yield self.measure_lost_workers()
         elif name == "lose-node":
             yield self.measure_lost_node()
+        elif name == "slow-node":
+            yield self.measure_slow_node()
+        elif name == "stop-node":
+            yield self.measure_stopped_node()
         elif name == "replace-workers":
             yield from map(self.measure_replaced_workers, self.arguments.periods)
         else:

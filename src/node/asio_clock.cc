@@ -1,6 +1,7 @@
 #include "node/asio_clock.h"
 
 #include <boost/asio/steady_timer.hpp>
+#include <ctime>
 
 namespace neroli {
 namespace {
@@ -28,6 +29,12 @@ class AsioClock final : public Clock {
   explicit AsioClock(boost::asio::io_context& io_context) : io_context_(io_context) {}
 
   [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  [[nodiscard]] Duration get_thread_time() const override {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
 
   [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override {
     return std::chrono::system_clock::now();

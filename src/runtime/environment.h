@@ -37,6 +37,8 @@ class Clock {
   virtual ~Clock() = default;
   // Monotonic, and not comparable between nodes.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // The processor time that the calling thread has used, or always 0. Any thread may call it.
+  [[nodiscard]] virtual Duration get_thread_time() const { return {}; }
   // For display only: it can jump.
   [[nodiscard]] virtual std::chrono::system_clock::time_point get_wall_time() const = 0;
   [[nodiscard]] virtual std::unique_ptr<Timer> start_timer(Duration delay,

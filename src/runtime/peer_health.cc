@@ -23,6 +23,7 @@ constexpr Duration kDisconnectSuspicion = std::chrono::milliseconds(300);
 constexpr Duration kMaxPeakRoundTrip = std::chrono::seconds(2);
 constexpr int kPeakDecayTickCount = 200;
 constexpr Duration kOverdueTickInterval = 5 * kHealthTickInterval;
+constexpr int kMinStarvationFactor = 5;
 constexpr int kMinStarvationTickCount = 6;
 constexpr Duration kMinStarvationDuration = std::chrono::seconds(5);
 
@@ -115,9 +116,13 @@ void PeerHealth::send_relayed_ping(NodeId peer_id) {
 void PeerHealth::schedule_tick() {
   if (tick_timer_) return;
   const TimePoint start_time = environment_.clock->get_time();
-  tick_timer_ = environment_.clock->start_timer(kHealthTickInterval, [this, start_time] {
+  const Duration start_thread_time = environment_.clock->get_thread_time();
+  tick_timer_ = environment_.clock->start_timer(kHealthTickInterval, [=, this] {
     tick_timer_ = nullptr;
-    record_tick_interval(environment_.clock->get_time() - start_time);
+    const Duration interval = environment_.clock->get_time() - start_time;
+    const Duration thread_time = environment_.clock->get_thread_time() - start_thread_time;
+    // A tick is also overdue if this thread has been running a long callback.
+    record_tick_interval(thread_time < interval / kMinStarvationFactor ? interval : Duration());
     tick_time_ += kHealthTickInterval;
     peak_round_trip_ -= peak_round_trip_ / kPeakDecayTickCount;
     visit_watches([this](PeerWatch& watch) { check_watch(watch); });

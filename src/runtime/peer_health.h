@@ -38,7 +38,7 @@ class PeerHealth {
   [[nodiscard]] bool is_suspected(NodeId peer_id) const;
 
   // Returns true once per period of several seconds in which every tick of this node was far
-  // overdue. Such a process gets almost no processor time, but can still answer its pings.
+  // overdue, and its event thread got little processor time. It can still answer its pings.
   bool check_starvation();
 
  private:

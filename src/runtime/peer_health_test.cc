@@ -49,6 +49,22 @@ TEST_F(PeerHealthTest, OwnPauseDoesNotCountAgainstAPeer) {
   EXPECT_FALSE(wait_for_failure(10s));
 }
 
+TEST_F(PeerHealthTest, BusyEventThreadIsNotStarved) {
+  simulator.get_options().event_duration = {2s, 2s, 0, 2s};
+  simulator.run_for(60s);
+  EXPECT_FALSE(health.check_starvation());
+}
+
+TEST_F(PeerHealthTest, ProcessThatRarelyRunsIsStarved) {
+  for (int count = 0; count < 8; ++count) {
+    simulator.pause_node(0);
+    simulator.run_for(2s);
+    simulator.resume_node(0);
+    simulator.run_for(1ms);
+  }
+  EXPECT_TRUE(health.check_starvation());
+}
+
 TEST_F(PeerHealthTest, AnswersOvertakeSearchData) {
   simulator.get_options().link_time_per_byte = 1s;
   simulator.get_environment(1).network->send_message(0, Channel::kSearchData, std::string(60, 'x'));

@@ -44,13 +44,8 @@ endforeach()
 foreach(scenario IN ITEMS lose-minority kill-recovery stop-minority)
   add_fault_scenario(${scenario} untuned-sliding-4x8 --memory 256 512 384)
 endforeach()
-foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes)
+foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes hang stall)
   add_fault_scenario(stop-during-${fault} sliding-step-100m)
-endforeach()
-# Expected failures that depend on timing: the stop can take over 15 s.
-foreach(fault IN ITEMS hang stall)
-  add_fault_scenario(stop-during-${fault} sliding-step-100m --known-violation
-                     "returncode=None after SIGTERM")
 endforeach()
 
 add_library(blocking_disk MODULE blocking_disk.cc)

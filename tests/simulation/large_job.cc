@@ -71,14 +71,17 @@ std::string LargeJob::submit_job(NodeId node_id, const JobOptions& options, JobP
 Job LargeJob::wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate) {
   Simulator& simulator = cluster.simulator;
   const Duration deadline = simulator.get_time() + wait_timeout_;
+  std::size_t depth = 0;
   for (; simulator.get_time() < deadline; simulator.run_for(kPollInterval)) {
     const ServiceResult<Job> result = wait_for_result<Job>(
         simulator, wait_timeout_,
         [&](const auto& callback) { cluster.get_service(node_id).get_job(job_id_, {}, callback); });
     const Job* job = std::get_if<Job>(&result);
     if (job != nullptr && predicate(*job)) return *job;
+    if (job != nullptr && job->progress) depth = job->progress->depth_histogram.size();
   }
-  throw std::runtime_error("the job does not reach the expected state");
+  throw std::runtime_error(
+      fmt::format("the job does not reach the expected state, at depth={}", depth));
 }
 
 Job LargeJob::wait_for_depth(NodeId node_id, std::size_t depth) {

@@ -23,6 +23,7 @@ class LongStepTest : public ::testing::TestWithParam<std::optional<std::uint64_t
     scenario.tuning.max_task_key_count = 1;
     scenario.tuning.conversion_depth = GetParam();
     scenario.tuning.has_small_bands = true;
+    scenario.tuning.min_monitored_position_count = 1;
     scenario.tuning.min_cut_key_count = 1;
     scenario.tuning.min_checkpoint_interval = scenario.tuning.snapshot_interval = snapshot_interval;
     job_.emplace(scenario, 35);
@@ -103,6 +104,21 @@ TEST_P(LongStepTest, WorkersLeaveInTurnWithinOneDepth) {
   }
   EXPECT_EQ(get_depth(), depth);
   expect_no_repeated_work(0);
+}
+
+TEST_P(LongStepTest, StragglerLeavesWithinAStep) {
+  for (const NodeId node_id : {0, 2}) {
+    start_job(3);
+    enter_long_step();
+    const std::size_t depth = get_depth();
+    EXPECT_EQ(job_->count_probes("engine.retire_member"), 0);
+    job_->simulator.slow_down_compute(node_id, 8 * kLongStepFactor);
+    EXPECT_TRUE(job_->simulator.run_until(
+        [&] { return job_->count_probes("engine.interrupt_step") > 0; }, 90s));
+    EXPECT_EQ(get_depth(), depth);
+    EXPECT_EQ(finish_job(1).recoveries, 0);
+    EXPECT_EQ(job_->count_probes("engine.retire_member"), 1);
+  }
 }
 
 // Node 2 is lost, and `node_id` stops during the replay.

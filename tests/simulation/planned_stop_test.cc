@@ -500,6 +500,25 @@ TEST(PlannedStopTest, StopOfAllNodesAddsNoRecoveryToQueuedJobs) {
   expect_no_repeated_work(job, 1);
 }
 
+TEST(PlannedStopTest, ManyJobsMoveToOneBusyNode) {
+  constexpr int kJobCount = 20;
+  Scenario scenario = create_large_job_scenario(2, 1);
+  scenario.options.work_duration = {20ms, 40ms, 0, 40ms};
+  LargeJob job(scenario, get_large_job_puzzle(), {.wait_timeout = 10h});
+  std::vector<std::string> job_ids;
+  for (int index = 0; index < kJobCount; ++index)
+    job_ids.push_back(job.submit_job(0, {.max_positions = 1'000'000U + index}));
+  for (int index = 0; index < 3; ++index)
+    job.submit_job(1, {.max_positions = 2'000'000U + index}, JobPriority::kHigh);
+  job.cluster.simulator.run_for(20s);
+  EXPECT_LT(terminate_nodes(job, {0}) / 1s, 30);
+  job.cluster.simulator.start_node(0);
+  for (const std::string& job_id : job_ids) {
+    job.select_job(job_id);
+    expect_no_repeated_work(job, 1);
+  }
+}
+
 TEST(PlannedStopTest, SmallJobDoesNotDelayAStop) {
   LargeJob job(create_short_queue_scenario(), get_large_job_puzzle());
   job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 1h);

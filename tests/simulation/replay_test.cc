@@ -1,6 +1,5 @@
 // How much work a fault or a planned stop repeats. Durations are simulated time.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/exchange/attempt_frame.h"
@@ -643,10 +642,7 @@ TEST(PlannedStopTest, MemberStopsSoonWhileTheDiskOfTheDriverHangs) {
     job.simulator.block_executor(0, kind, 100h);
   const Duration start_time = job.simulator.get_time();
   stop_nodes(job, {3});
-  const auto stop_seconds = (job.simulator.get_time() - start_time) / 1s;
-  // Expected failure: the handover waits until the hung disk is detected.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stop_seconds, 15), "stop_seconds");
-  EXPECT_LT(stop_seconds, 35);
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 15);
   job.verify_result(1);
 }
 

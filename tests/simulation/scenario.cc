@@ -159,6 +159,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   scenario.tuning.interruption_delay = seed % 11 < 8 ? 100us * (1 << seed % 11) : 2s;
   scenario.deletes_jobs = seed % 7 == 6;
   scenario.has_owners = seed % 5 == 3;
+  if (seed % 13 < 4) scenario.tuning.min_monitored_position_count = 1;
   scenario.client_count = random.draw_integer(1, 4);
   scenario.max_job_count = random.draw_integer(2, 8);
   scenario.workload_duration = draw_log_uniform(random, 2s, 30s);

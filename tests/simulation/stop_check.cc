@@ -133,10 +133,11 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
   JobOptions options = draw_aimed_options(random, aimed);
   apply_search_kind(get_search_kind(seed), aimed.puzzle, random, scenario.tuning, options);
   scenario.tuning.interruption_delay = draw_log_uniform(random, 1ms, 100ms);
-  if (random.draw_boolean(0.4))
-    scenario.tuning.handover_timeout = draw_log_uniform(random, 10ms, 1s);
+  if (random.draw_boolean(has_crashes ? 0.7 : 0.3))
+    scenario.tuning.handover_timeout = draw_log_uniform(random, 10ms, 300ms);
   const std::uint64_t mismatch_count = get_probe_counts()["engine.digest_mismatch"];
   const std::uint64_t abandoned_count = get_probe_counts()["engine.abandon_small_search"];
+  const std::uint64_t timeout_count = get_probe_counts()["engine.handover_timeout"];
   try {
     LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     job.submit_job(0, options);
@@ -154,11 +155,18 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
     std::string difference = compare_aimed_outcome(*ended.outcome, aimed, options);
     if (get_probe_counts()["engine.digest_mismatch"] != mismatch_count)
       difference += "a digest differs";
+    const SearchStatistics& statistics = ended.outcome->statistics;
     // Without a majority, a driver can forget the workers.
-    if (!has_crashes && job.cluster.get_node_count() != 2 &&
-        get_probe_counts()["engine.abandon_small_search"] == abandoned_count &&
-        ended.outcome->statistics.recoveries > 0)
+    const bool may_repeat_work =
+        has_crashes || job.cluster.get_node_count() == 2 ||
+        get_probe_counts()["engine.abandon_small_search"] > abandoned_count ||
+        get_probe_counts()["engine.handover_timeout"] > timeout_count;
+    if (!may_repeat_work && statistics.recoveries > 0)
       difference += "a stop has counted as a recovery";
+    if (statistics.recoveries == 0 && !options.solution_only && !options.find_hardest_start &&
+        !options.analyze && statistics.positions_expanded != result.reachable_positions)
+      difference += fmt::format("positions_expanded={} without a recovery, expected {}",
+                                statistics.positions_expanded, result.reachable_positions);
     return {"", difference};
   } catch (const std::runtime_error& error) {
     return {error.what(), ""};

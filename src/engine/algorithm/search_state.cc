@@ -188,7 +188,7 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
   }
 }
 
-// The members then hand the search over, and discard their lookahead.
+// The members then hand the search over. Precondition: none has run a lookahead in this round.
 void interrupt_step(wire::SearchState& state, const wire::RoundSummary& summary) {
   record_probe("engine.interrupt_step");
   merge_summary(*state.mutable_partial_results(), extract_step_results(summary));

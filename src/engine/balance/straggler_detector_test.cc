@@ -69,6 +69,18 @@ TEST_F(StragglerDetectorTest, FindsSlowProcessorOnlyInLargeRounds) {
   EXPECT_THAT(add_rounds(3), ElementsAre(Pair(102, 600ms)));
 }
 
+TEST_F(StragglerDetectorTest, FindsAThrottledMemberOnlyIfItCostsMoreThanItContributes) {
+  for (int slot = 0; slot < 8; ++slot) {
+    summary.add_processor_percents(slot == 2 ? 20 : 95);
+    summary.add_expanded_counts(slot == 2 ? 200 : 1000);
+    summary.add_busy_microseconds(200'000);
+  }
+  EXPECT_THAT(add_rounds(100, 204ms), IsEmpty());
+  detector = {};
+  summary.set_busy_microseconds(2, 250'000);
+  EXPECT_THAT(add_rounds(1, 250ms), ElementsAre(Pair(102, 1200ms)));
+}
+
 TEST_F(StragglerDetectorTest, NormalRoundRestartsTheCount) {
   for (const std::uint32_t delay : {100, 10, 100}) {
     summary.set_link_milliseconds(5, delay);

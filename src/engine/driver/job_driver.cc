@@ -115,11 +115,15 @@ void JobDriver::end_attempt() {
                                       environment_.node_id, "the driver ended the attempt"));
 }
 
-void JobDriver::start_stall_detector() {
+void JobDriver::start_monitors() {
   attempt_->stall_detector = std::make_shared<StallDetector>(
       node_, request_.job_id, attempt_->id, state_,
       bind_to_attempt([this] { restart_attempt("all members wait, and none is working"); }));
   attempt_->stall_detector->schedule_check();
+  attempt_->step_monitor = std::make_shared<StepMonitor>(
+      node_, request_.job_id, attempt_->id, state_,
+      bind_to_attempt(std::bind_front(&JobDriver::retire_member, this)));
+  attempt_->step_monitor->schedule_check();
 }
 
 wire::RoundSummary JobDriver::take_directives() {
@@ -141,7 +145,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   }
   if (state.action() == wire::ROUND_ACTION_CONVERT)
     spdlog::info("job {}: converting to matrices at depth {}", request_.job_id, state.depth());
-  retire_straggler(summary, elapsed);
+  retire_stragglers(summary, elapsed);
   state_ = state;
   known_epoch_ = state.epoch();
   is_waiting_for_tables_ = false;
@@ -248,23 +252,6 @@ void JobDriver::restart_search() {
   add_sum(*state_.mutable_counters(), kRecoveryCounter, 1);
   attempt_->has_failed = true;
   timer_ = environment_.clock->start_timer({}, [this] { begin_attempt(/*is_recovery=*/false); });
-}
-
-void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration elapsed) {
-  for (const auto& [node_id, duration] :
-       attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
-    const Duration timeout = node_id == environment_.node_id ? tuning_.driver_straggler_timeout
-                                                             : tuning_.straggler_timeout;
-    if (duration < timeout || state_.suspension() != wire::SUSPENSION_NONE) continue;
-    if (node_id == environment_.node_id && attempt_->is_driver_irreplaceable) continue;
-    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
-                 node_id);
-    record_probe("engine.retire_member");
-    ++environment_.search_metrics.straggler_count;
-    attempt_->straggler_detector = {};
-    attempt_->directives.add_retired_node_ids(node_id);
-    request_handover();
-  }
 }
 
 void JobDriver::start_trace() {

@@ -18,6 +18,7 @@
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/driver/stall_detector.h"
+#include "engine/driver/step_monitor.h"
 #include "engine/driver/trace_query_runner.h"
 #include "engine/member/search_node.h"
 #include "jobs/search_service.h"
@@ -67,6 +68,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::unique_ptr<TaskStopper> removal_stopper;
     std::shared_ptr<MemberSelector> selector;
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
+    std::shared_ptr<StepMonitor> step_monitor;
+    std::set<NodeId> retired_ids;
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
@@ -105,6 +108,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   bool update_invitation_terms(const RecoveryInput& input);
   // Makes the members interrupt their step after `delay`.
   void schedule_interruption(Duration delay);
+  void interrupt_members(const GatherReplies& replies, std::vector<NodeId> member_ids);
   [[nodiscard]] wire::SearchCall create_activity_query() const;
   void release_draining_nodes();
   // Ends the attempt, without counting a recovery, if a stopping member has waited for too long.
@@ -124,7 +128,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void start_replay(const wire::Join& join);
   void record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                     Duration elapsed);
-  void start_stall_detector();
+  void start_monitors();
   void update_demand();
   void handle_share(MachineShare share);
   void release_share();
@@ -138,7 +142,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   // Returns the usable nodes without the new workers that would not repay their cost.
   std::vector<NodeId> select_machines();
-  void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
+  void retire_stragglers(const wire::RoundSummary& summary, Duration elapsed);
+  void retire_member(NodeId node_id);
   void handle_representation_error(const RepresentationError& error);
   void restart_search();
   void start_trace();

@@ -24,18 +24,57 @@ void JobDriver::request_handover() {
   if (!attempt_->interruption_timer) schedule_interruption(tuning_.interruption_delay);
 }
 
-// The call is repeated, because it can be lost, and a member can join later.
+void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration elapsed) {
+  for (const auto& [node_id, duration] :
+       attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
+    const Duration timeout = node_id == environment_.node_id ? tuning_.driver_straggler_timeout
+                                                             : tuning_.straggler_timeout;
+    if (duration >= timeout) retire_member(node_id);
+  }
+}
+
+void JobDriver::retire_member(NodeId node_id) {
+  if (state_.suspension() != wire::SUSPENSION_NONE ||
+      (node_id == environment_.node_id && attempt_->is_driver_irreplaceable) ||
+      !attempt_->retired_ids.insert(node_id).second)
+    return;
+  spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
+               node_id);
+  record_probe("engine.retire_member");
+  ++environment_.search_metrics.straggler_count;
+  attempt_->directives.add_retired_node_ids(node_id);
+  schedule_interruption({});
+  request_handover();
+}
+
+// A handover would discard a lookahead, so a round in which one has run is not interrupted. The
+// calls are repeated, because they can be lost, and a member can join later.
 void JobDriver::schedule_interruption(Duration delay) {
-  const auto interrupt_members = [this] {
+  const auto stop_lookahead = [this] {
     wire::SearchCall call = create_activity_query();
-    call.mutable_query_activity()->set_interrupts_steps(true);
-    node_.call_nodes(call, list_member_node_ids(state_),
-                     bind_to_attempt([this](const GatherReplies& /*replies*/) {
+    call.mutable_query_activity()->set_stops_lookahead(true);
+    const std::vector<NodeId> member_ids = list_member_node_ids(state_);
+    node_.call_nodes(call, member_ids,
+                     bind_to_attempt([this, member_ids](const GatherReplies& replies) {
+                       if (replies.size() == member_ids.size())
+                         interrupt_members(replies, member_ids);
                        schedule_interruption(tuning_.interruption_delay);
                      }));
   };
   attempt_->interruption_timer =
-      environment_.clock->start_timer(delay, bind_to_attempt(interrupt_members));
+      environment_.clock->start_timer(delay, bind_to_attempt(stop_lookahead));
+}
+
+void JobDriver::interrupt_members(const GatherReplies& replies, std::vector<NodeId> member_ids) {
+  wire::SearchCall call = create_activity_query();
+  wire::QueryActivity& query = *call.mutable_query_activity();
+  for (const auto& [node_id, reply] : replies) {
+    wire::ActivityReply activity;
+    if (!activity.ParseFromString(reply.payload)) return;
+    query.set_first_interrupted_round(
+        std::max(query.first_interrupted_round(), activity.lookahead_round()));
+  }
+  node_.call_nodes(call, std::move(member_ids), [](const GatherReplies& /*replies*/) {});
 }
 
 wire::SearchCall JobDriver::create_activity_query() const {

@@ -309,14 +309,14 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   progress_before_restart_ = get_progress();
   state_ = std::move(state);
   leaving_ids_.clear();
-  start_stall_detector();
+  start_monitors();
   attempt_->member->start_search(state_);
 }
 
 void JobDriver::start_replay(const wire::Join& join) {
   record_probe("engine.start_replay");
   recovery_time_ = environment_.clock->get_time();
-  start_stall_detector();
+  start_monitors();
   wire::SearchCall call;
   call.set_job_id(request_.job_id);
   *call.mutable_join() = join;

@@ -177,6 +177,13 @@ bool follows_planned_end(const RecoveryInput& input, std::uint64_t epoch) {
   });
 }
 
+// Repeated expansions always show in at least one recovery; see docs/guarantees.md.
+bool counts_recovery(const RecoveryInput& input, const RecoveryPlan& plan,
+                     bool repeats_expansions) {
+  return !follows_planned_end(input, plan.epoch) ||
+         (repeats_expansions && get_sum(plan.counters, kRecoveryCounter) == 0);
+}
+
 // A replay has already outlasted the handover_timeout of these nodes.
 void plan_evacuation(const RecoveryInput& input, RecoveryPlan& plan) {
   if (plan.join->replay().steps_size() == 1 || !follows_planned_end(input, plan.epoch)) return;
@@ -202,11 +209,18 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
       estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
                           : 0);
   // A suspended snapshot on a disk can have been resumed before.
-  plan.is_handover =
-      !replays && state.suspension() >= wire::SUSPENSION_BARRIER &&
-      state.epoch() >= input.known_epoch &&
-      get_sum(plan.counters, kExpandedCounter) == get_sum(state.counters(), kExpandedCounter);
-  plan.is_recovery = !plan.is_handover && !follows_planned_end(input, plan.epoch);
+  const bool repeats_expansions = replays || get_sum(plan.counters, kExpandedCounter) !=
+                                                 get_sum(state.counters(), kExpandedCounter);
+  // The expansions of aborted tasks are reported later.
+  const bool has_aborted_step =
+      state.action() == wire::ROUND_ACTION_STEP &&
+      std::ranges::any_of(input.replies, [&](const auto& entry) {
+        return entry.second.has_aborted_tasks() && entry.second.next_epoch() == plan.epoch;
+      });
+  plan.is_handover = !repeats_expansions && state.suspension() >= wire::SUSPENSION_BARRIER &&
+                     state.epoch() >= input.known_epoch;
+  plan.is_recovery =
+      !plan.is_handover && counts_recovery(input, plan, repeats_expansions || has_aborted_step);
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
 
   // While failures recur, the next one comes before a restarted node could get ranges. Among few
@@ -325,7 +339,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     }
   }
   plan.is_recovery = (input.has_started || get_sum(plan.counters, kExpandedCounter) > 0) &&
-                     !follows_planned_end(input, plan.epoch);
+                     counts_recovery(input, plan, /*repeats_expansions=*/true);
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
   return plan;
 }

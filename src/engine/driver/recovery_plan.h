@@ -34,7 +34,7 @@ struct RecoveryPlan {
   std::optional<wire::Join> join;  // Absent if the search must start at depth 0.
   SumList counters;          // They include the aborted work, and this recovery if `is_recovery`.
   bool is_handover = false;  // The last attempt was suspended, and nothing is lost.
-  bool is_recovery = true;   // False after a planned end, and if no node knows of earlier work.
+  bool is_recovery = true;   // False for a handover, and if no node knows of earlier work.
   std::uint64_t epoch = 0;
   std::set<BootId> evacuating_boot_ids;  // Of the stopping members, if `join` is an evacuation.
   double replayed_share = 0;             // Of the work so far.

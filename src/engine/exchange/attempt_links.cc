@@ -11,8 +11,6 @@
 namespace neroli {
 namespace {
 
-constexpr int kRoundsPerExtraSilence = 8;
-constexpr Duration kMaxExtraSilence = std::chrono::seconds(10);
 constexpr int kChecksPerDeliveryTimeout = 5;
 // A network can forget the route of an idle link, and then take seconds for its next packet.
 constexpr Duration kOpenLinkDuration = std::chrono::seconds(10);
@@ -258,8 +256,10 @@ void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
 
 void AttemptLinks::set_round_duration(Duration duration) {
   has_long_rounds_ = duration >= node_.tuning.min_deferring_round_duration;
-  watch_.set_timeout(node_.tuning.silence_timeout +
-                     std::min(duration / kRoundsPerExtraSilence, kMaxExtraSilence));
+}
+
+void AttemptLinks::set_extra_timeout(Duration duration) {
+  watch_.set_timeout(node_.tuning.silence_timeout + duration);
 }
 
 // The receiver of a probe notices if an earlier frame is lost, or if it has restarted.

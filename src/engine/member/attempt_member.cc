@@ -80,8 +80,8 @@ bool AttemptMember::keep_suspended_snapshot() {
   return true;
 }
 
-void AttemptMember::interrupt_steps() {
-  run_and_advance([&] { interrupts_steps_ = true; });
+void AttemptMember::interrupt_steps(std::uint64_t first_round) {
+  run_and_advance([&] { first_interrupted_round_ = first_round; });
 }
 
 void AttemptMember::unpin_representations() {
@@ -135,6 +135,9 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
   if (phase_ == Phase::kExecuting || phase_ == Phase::kExchanging) {
     counters_.unreported = get_table()->get_report().counters();
   }
+  if (table_)
+    counters_.has_aborted_tasks =
+        running_work_count_ > 0 || lookahead_round_ >= std::max<std::uint64_t>(next_round_, 1);
   if (table_ && phase_ != Phase::kPlanning) {
     counters_.late_expansion_counts[driver_id_] +=
         get_sum(table_->discard_lookahead(), kExpandedCounter);
@@ -161,7 +164,7 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
 void AttemptMember::leave_starved_attempt() {
   const std::shared_ptr<RoundTable> table = get_table();
   if (phase_ == Phase::kFailed || !table || table->get_grid().get_width() == 1) return;
-  counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;
+  counters_.record_retirement(environment_.clock->get_time(), node_.tuning.retirement_duration);
   fail_attempt(create_failure(wire::FAILURE_CAUSE_STARVATION, node_.node_id, node_.node_id,
                               "the process gets almost no processor time"));
 }
@@ -177,6 +180,26 @@ bool AttemptMember::needs_draining_nodes() const {
   const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
   return phase_ != Phase::kFailed &&
          (replay_ || std::ranges::any_of(draining_node_ids_, is_awaited));
+}
+
+bool AttemptMember::is_blocking_handover(Duration duration) const {
+  return is_lookahead_stopped_ && running_work_count_ > 0 &&
+         environment_.clock->get_time() - work_end_time_ >= duration;
+}
+
+std::optional<wire::StepProgress> AttemptMember::get_step_progress() const {
+  if (!table_ || (phase_ != Phase::kExecuting && phase_ != Phase::kExchanging)) return std::nullopt;
+  wire::StepProgress progress;
+  progress.set_round(table_->get_state().round());
+  progress.set_busy_microseconds(
+      (round_->report_time.value_or(environment_.clock->get_time()) - round_->start_time) /
+      std::chrono::microseconds(1));
+  progress.set_finished_load(round_->finished_step_load);
+  progress.set_finished_task_count(round_->finished_step_task_count);
+  progress.set_remaining_task_count(round_->plan.tasks.size() - round_->finished_task_count);
+  progress.set_thread_count(node_.memory.thread_count);
+  progress.set_processor_percent(processor_share_.get_percent());
+  return progress;
 }
 
 void AttemptMember::receive_frame(NodeId sender, Frame frame) {
@@ -241,7 +264,8 @@ std::shared_ptr<RoundTable> AttemptMember::get_table() const {
 void AttemptMember::record_join(const wire::SearchState& state) {
   is_alone_ = state.members_size() == 1;
   counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
-  counters_.has_planned_end = false;
+  counters_.has_planned_end = counters_.has_aborted_tasks = false;
+  links_.set_extra_timeout(counters_.get_extra_timeout());
 }
 
 void AttemptMember::install_join(const wire::Join& join) {
@@ -271,10 +295,6 @@ void AttemptMember::begin_round() {
   representation_pin_ = context_->prepared->catalog.pin_representations();
   activity_time_ = environment_.clock->get_time();
   if (table_) read_step_cache();
-  // It has run ahead of a step that the other members have not finished.
-  if (table_ && table_->get_state().has_partial_results())
-    counters_.late_expansion_counts[driver_id_] +=
-        get_sum(table_->discard_lookahead(), kExpandedCounter);
   if (table_ && table_->is_single_task_round()) return start_single_task_rounds();
   const std::shared_ptr<RoundTable> table = get_table();
   round_ = std::make_unique<Round>();
@@ -334,6 +354,11 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   round_end_time_ = environment_.clock->get_time();
   const Duration elapsed = round_end_time_ - round_->start_time;
   links_.set_round_duration(elapsed);
+  const bool is_whole_step = table_ && table_->get_state().suspension() == wire::SUSPENSION_NONE &&
+                             !table_->get_state().has_partial_results() &&
+                             !summary.has_unfinished_intervals();
+  counters_.step_duration = std::max(elapsed, is_whole_step ? Duration() : counters_.step_duration);
+  links_.set_extra_timeout(counters_.get_extra_timeout());
   const std::shared_ptr<RoundTable> table = get_table();
   const std::uint32_t old_width = table->get_grid().get_width();
   if (auto failure = capture_failure(node_.node_id, [&] { table->end_round(summary); })) {
@@ -380,7 +405,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   if (const auto& prefixes = table_->get_unit_prefixes())
     job_->units.add_round(state.representation_id(), prefixes, summary);
   if (std::ranges::count(summary.retired_node_ids(), node_.node_id) > 0) {
-    counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;
+    counters_.record_retirement(environment_.clock->get_time(), node_.tuning.retirement_duration);
   }
   if (!has_next_round(state) || table->get_slot() >= table->get_grid().get_width()) {
     table_ = nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -14,6 +15,7 @@
 #include "engine/member/round_log.h"
 #include "engine/replay/replay_table.h"
 #include "engine/replay/unit_history.h"
+#include "engine/resources/processor_share.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
@@ -76,9 +78,14 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Keeps a snapshot from which another attempt resumes as after a handover. Returns false unless
   // this member is between two rounds, and has all ranges. It must then run no further round.
   bool keep_suspended_snapshot();
-  // Makes this member end its current step, and any later one, without starting further tasks of
-  // it. The first step that any member leaves unfinished suspends the attempt.
-  void interrupt_steps();
+  // Starts no further lookahead. Returns the last round that it has run a step ahead of, or 0.
+  std::uint64_t stop_lookahead() {
+    is_lookahead_stopped_ = true;
+    return lookahead_round_;
+  }
+  // Ends the steps from `first_round` on without starting further tasks of them. The first step
+  // that any member leaves unfinished suspends the attempt.
+  void interrupt_steps(std::uint64_t first_round);
   // Makes the representations evictable until the next task. Has no effect while a task runs.
   void unpin_representations();
 
@@ -104,6 +111,10 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
   // Returns true while the exit of a draining member of the replay would fail this one.
   [[nodiscard]] bool needs_draining_nodes() const;
+  // Returns true if a handover waits for tasks of this member, and none has ended for `duration`.
+  [[nodiscard]] bool is_blocking_handover(Duration duration) const;
+  // Returns nothing between two rounds, and in a replay.
+  [[nodiscard]] std::optional<wire::StepProgress> get_step_progress() const;
   [[nodiscard]] bool is_waiting_for_admission() const { return claim_.is_waiting(); }
   // Returns how long its tasks have been waiting for a compute thread.
   [[nodiscard]] Duration get_thread_wait_time() const {
@@ -139,9 +150,13 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
     bool has_lacked_memory = false;
-    bool is_interrupted = false;
+    // The queued tasks read it.
+    std::shared_ptr<std::atomic<bool>> is_interrupted = std::make_shared<std::atomic<bool>>();
     std::size_t started_task_count = 0;
     std::size_t finished_task_count = 0;
+    std::size_t finished_step_task_count = 0;
+    std::uint64_t finished_step_load = 0;
+    std::optional<TimePoint> report_time;
     RoundPlan lookahead_plan;
     std::size_t started_lookahead_count = 0;
   };
@@ -149,6 +164,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   struct TaskRun {
     RoundTask task;
     TaskResult result;
+    bool is_skipped = false;  // An interruption has found it queued.
+    Duration elapsed_time{};
+    Duration processor_time{};
   };
 
   // attempt_member.cc: the transitions between phases.
@@ -207,8 +225,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   AttemptObserver* observer_ = nullptr;
   RepresentationCatalog::Pin representation_pin_;  // While the member takes part in rounds.
   AdmissionClaim claim_;                           // Of JobPhase::kTables.
-  bool interrupts_steps_ = false;
-  bool must_release_tables_ = false;  // Once its running tasks have ended.
+  bool must_release_tables_ = false;               // Once its running tasks have ended.
   std::shared_ptr<const AttemptContext> context_;
   AttemptLinks links_;
 
@@ -226,12 +243,17 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
   std::uint64_t next_step_ = 0;
   bool is_alone_ = false;  // At its join, or after its last round.
+  std::uint64_t lookahead_round_ = 0;
+  bool is_lookahead_stopped_ = false;
+  std::uint64_t first_interrupted_round_ = UINT64_MAX;
   std::size_t running_work_count_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t progress_ = 0;
   Duration lookahead_time_{};  // Of all threads, since the last report.
   TimePoint round_end_time_;
   TimePoint activity_time_;
+  TimePoint work_end_time_ = activity_time_;
+  ProcessorShare processor_share_{node_.memory.thread_count};
 };
 
 }  // namespace neroli

@@ -13,8 +13,11 @@ class DiskWatchdog {
   DiskWatchdog(Executor& file_executor, const FileSystem& file_system)
       : file_executor_(file_executor), file_system_(file_system) {}
 
-  // Call it about once a second. Returns true once per hang.
-  bool check_progress() {
+  static constexpr std::uint64_t kUrgentCheckCount = 7;
+
+  // Call it about once a second. Returns true once per hang. With `is_urgent`, a shorter one
+  // counts.
+  bool check_progress(bool is_urgent = false) {
     const bool was_hung = is_hung();
     const std::uint64_t completed_count = file_executor_.get_completed_count();
     stalled_check_count_ =
@@ -24,6 +27,7 @@ class DiskWatchdog {
     blocked_check_count_ =
         operation_id != 0 && operation_id == operation_id_ ? blocked_check_count_ + 1 : 0;
     operation_id_ = operation_id;
+    if (!was_hung) max_check_count_ = is_urgent ? kUrgentCheckCount : kHungCheckCount;
     return is_hung() && !was_hung;
   }
 
@@ -39,7 +43,7 @@ class DiskWatchdog {
   }
 
   [[nodiscard]] bool is_hung() const {
-    return stalled_check_count_ >= kHungCheckCount || blocked_check_count_ >= kHungCheckCount;
+    return stalled_check_count_ >= max_check_count_ || blocked_check_count_ >= max_check_count_;
   }
 
  private:
@@ -47,6 +51,7 @@ class DiskWatchdog {
 
   Executor& file_executor_;
   const FileSystem& file_system_;
+  std::uint64_t max_check_count_ = kHungCheckCount;
   std::uint64_t completed_count_ = 0;
   std::uint64_t stalled_check_count_ = 0;
   bool is_probing_ = false;

@@ -8,6 +8,16 @@
 #include "runtime/file_wait.h"
 
 namespace neroli {
+namespace {
+
+// Returns true if `task` computes without waiting for other threads.
+bool is_independent(const RoundTask& task) {
+  return std::holds_alternative<StepTask>(task) || std::holds_alternative<CompletionTask>(task) ||
+         std::holds_alternative<ConversionTask>(task) ||
+         std::holds_alternative<PreparationTask>(task);
+}
+
+}  // namespace
 
 void AttemptMember::start_exchange(RoundPlan plan) {
   phase_ = Phase::kExecuting;
@@ -46,7 +56,8 @@ void AttemptMember::advance_round() {
   if (must_release_tables_) unpin_representations();
   read_frames();
   free_input();
-  if (interrupts_steps_ && table_ && !std::exchange(round_->is_interrupted, true))
+  if (table_ && table_->get_state().round() >= first_interrupted_round_ &&
+      !round_->is_interrupted->exchange(true))
     table_->interrupt_step(round_->plan, round_->started_task_count);
   add_compaction_tasks();
   start_tasks();
@@ -145,6 +156,10 @@ void AttemptMember::start_tasks() {
     submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
                 [this](TaskRun& run) {
                   ++round_->finished_task_count;
+                  if (run.is_skipped) {
+                    round_->plan.tasks.push_back(std::move(run.task));
+                    return table_->interrupt_step(round_->plan, round_->started_task_count);
+                  }
                   if (const auto* step = std::get_if<StepTask>(&run.task))
                     record_step_task(*step, run.result);
                   get_table()->add_result(run.result);
@@ -157,6 +172,11 @@ void AttemptMember::start_tasks() {
 
 void AttemptMember::record_step_task(const StepTask& task, const TaskResult& result) {
   RoundPlan& plan = round_->plan;
+  ++round_->finished_step_task_count;
+  const std::uint64_t nanoseconds =
+      result.summary.work_nanoseconds() + result.summary.table_nanoseconds();
+  round_->finished_step_load +=
+      nanoseconds > 0 ? nanoseconds : compute_total_load(result.summary.read_digests());
   if (plan.input->caches_output) job_->step_cache.add_task(invite_.attempt_id(), task, result);
   if (!plan.cut) return;
   StepResults results;
@@ -174,10 +194,11 @@ std::optional<RoundTask> AttemptMember::take_lookahead_task() {
 
 void AttemptMember::start_lookahead_tasks() {
   const RoundPlan& plan = round_->lookahead_plan;
-  while (!plan.tasks.empty() && !interrupts_steps_ &&
+  while (!plan.tasks.empty() && !is_lookahead_stopped_ &&
          running_work_count_ < node_.memory.thread_count && acquire_tables()) {
     std::optional<RoundTask> task = take_lookahead_task();
     if (!task) return;
+    if (std::holds_alternative<StepTask>(*task)) lookahead_round_ = table_->get_state().round() + 1;
     submit_task(plan.input, std::move(*task),
                 [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
                   lookahead_time_ +=
@@ -207,7 +228,7 @@ void AttemptMember::submit_work(
   auto finish_work = [this, self = shared_from_this(), context = context_, failure,
                       completion = std::move(completion)]() mutable {
     --running_work_count_;
-    activity_time_ = environment_.clock->get_time();
+    work_end_time_ = activity_time_ = environment_.clock->get_time();
     if (*failure) fail_attempt(**failure);
     completion(*failure);
     if (phase_ != Phase::kFailed) return;
@@ -232,8 +253,24 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
                                 std::function<void(TaskRun&)> handle_result) {
   const auto run = std::make_shared<TaskRun>();
   run->task = std::move(task);
-  submit_work([run, input = std::move(input)] { run->result = execute_task(*input, run->task); },
+  // A member that spills waits for its disk, and the others need its memory.
+  const bool is_timed = get_table()->get_grid().get_width() > 1 &&
+                        !node_.run_store->is_nearly_full() && is_independent(run->task);
+  auto execute_run = [run, is_timed, is_interrupted = round_->is_interrupted,
+                      input = std::move(input), &clock = *environment_.clock] {
+    run->is_skipped = *is_interrupted && std::holds_alternative<StepTask>(run->task);
+    if (run->is_skipped) return;
+    const TimePoint start_time = clock.get_time();
+    const Duration start_thread_time = is_timed ? clock.get_thread_time() : Duration();
+    run->result = execute_task(*input, run->task);
+    if (!is_timed) return;
+    run->processor_time = clock.get_thread_time() - start_thread_time;
+    run->elapsed_time = clock.get_time() - start_time;
+  };
+  submit_work(std::move(execute_run),
               [this, run, handle_result = std::move(handle_result)](const auto& failure) {
+                if (run->processor_time > Duration::zero())
+                  processor_share_.add_task(run->elapsed_time, run->processor_time);
                 if (failure) remove_failed_input(run->task, *failure);
                 if (phase_ == Phase::kFailed) {
                   counters_.late_expansion_counts[driver_id_] +=
@@ -304,19 +341,24 @@ void AttemptMember::receive_routed_run(const RoutedRunTrailer& trailer, std::str
 
 void AttemptMember::send_report() {
   phase_ = Phase::kExchanging;
+  round_->report_time = environment_.clock->get_time();
   RoundTable& table = *get_table();
   table.complete_report(environment_.clock->get_time() - round_->start_time,
                         std::exchange(lookahead_time_, {}) / node_.memory.thread_count,
                         counters_.speed);
   if (table_) {
     merge_summary(table.get_report(), collect_node_report());
+    table.get_report().add_processor_percents(processor_share_.get_percent());
     const SumList& counters = table.get_report().counters();
     environment_.search_metrics.spilled_bytes += get_sum(counters, kSpilledByteCounter);
     update_metrics(get_sum(counters, kExpandedCounter));
   }
   round_->exchange->send_report(table.get_report());
   round_->plan.input = nullptr;
-  if (table_ && table.get_grid().get_width() > 1) round_->lookahead_plan = table_->plan_lookahead();
+  // A round with a lookahead cannot be interrupted, so it must end within a handover's timeout.
+  const bool is_long = *round_->report_time - round_->start_time > node_.tuning.handover_timeout;
+  if (table_ && table.get_grid().get_width() > 1 && !is_long)
+    round_->lookahead_plan = table_->plan_lookahead();
 }
 
 void AttemptMember::update_metrics(std::uint64_t expanded_count) {

@@ -185,6 +185,11 @@ bool SearchNode::is_member_active(std::uint64_t attempt_id) const {
   return member != members_.end() && member->second->is_active();
 }
 
+bool SearchNode::is_member_in_step(std::uint64_t attempt_id) const {
+  const auto member = members_.find(attempt_id);
+  return member != members_.end() && member->second->get_step_progress();
+}
+
 bool SearchNode::has_unfinished_exchange() const {
   return std::ranges::any_of(
       members_, [](const auto& entry) { return entry.second->has_unfinished_exchange(); });
@@ -214,7 +219,8 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
   };
   gatherer_.gather_replies(
       {GatherService::kSearch, std::move(targets), std::move(payload),
-       std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor),
+       std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor) +
+           get_counters(call.job_id())->get_extra_timeout(),
        std::move(is_sufficient)},
       std::move(count_and_complete));
 }
@@ -273,7 +279,11 @@ void SearchNode::check_disk() {
   release_space_for_spills();
   // The only node has no successor, so it waits for its disk.
   if (environment_.get_node_count() == 1 && !environment_.is_worker()) return;
-  const bool has_begun_to_hang = disk_watchdog_.check_progress();
+  const bool is_urgent = std::ranges::any_of(members_, [](const auto& entry) {
+    return entry.second->is_blocking_handover(
+        std::chrono::seconds(DiskWatchdog::kUrgentCheckCount));
+  });
+  const bool has_begun_to_hang = disk_watchdog_.check_progress(is_urgent);
   if (!members_.empty()) disk_watchdog_.start_probe();
   const std::uint64_t completed_count = environment_.compute_executor->get_completed_count();
   const bool are_threads_blocked =
@@ -429,8 +439,11 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
   if (found == members_.end()) return answer;
   const std::shared_ptr<AttemptMember> member = found->second;
   if (query.is_driver_paused()) member->unpin_representations();
-  if (query.interrupts_steps()) member->interrupt_steps();
+  if (query.stops_lookahead()) answer.set_lookahead_round(member->stop_lookahead());
+  if (query.has_first_interrupted_round()) member->interrupt_steps(query.first_interrupted_round());
   answer.set_is_active(member->is_active());
+  if (auto progress = member->get_step_progress())
+    *answer.mutable_step_progress() = std::move(*progress);
   answer.set_needs_draining_nodes(member->needs_draining_nodes());
   return answer;
 }
@@ -466,6 +479,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   // A node that has failed can have taken copies with it.
   job.copy_sender->verify_copies();
   answer->set_next_epoch(job.counters->next_epoch);
+  answer->set_has_aborted_tasks(job.counters->has_aborted_tasks);
   answer->set_has_planned_end(job.counters->has_planned_end);
   *answer->mutable_counters() = job.counters->totals;
   *answer->mutable_unreported_counters() = job.counters->unreported;

@@ -38,6 +38,7 @@ class SearchNode {
 
   // Returns true if this node's member of the attempt is active; see AttemptMember::is_active.
   [[nodiscard]] bool is_member_active(std::uint64_t attempt_id) const;
+  [[nodiscard]] bool is_member_in_step(std::uint64_t attempt_id) const;
   // Returns true if AttemptMember::has_unfinished_exchange does for any member.
   [[nodiscard]] bool has_unfinished_exchange() const;
 

@@ -119,6 +119,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_run_bytes(summary.run_bytes() + later.run_bytes());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
   summary.mutable_thread_speeds()->MergeFrom(later.thread_speeds());
+  summary.mutable_processor_percents()->MergeFrom(later.processor_percents());
   summary.mutable_thread_counts()->MergeFrom(later.thread_counts());
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());

@@ -105,13 +105,16 @@ struct SearchTuning {
   // A member that delays every round for this long leaves the attempt. Machines on a shared host
   // are slow for up to a second at a time.
   Duration straggler_timeout = std::chrono::milliseconds(1200);
-  Duration retirement_duration = std::chrono::seconds(60);
+  Duration retirement_duration = std::chrono::seconds(60);  // Doubled with each further one.
   // A change of the driver costs more.
-  Duration driver_straggler_timeout = std::chrono::seconds(4);
+  Duration driver_straggler_timeout = std::chrono::milliseconds(1600);
   // A step that delays a handover for this long is interrupted.
   Duration interruption_delay = std::chrono::seconds(2);
   // Any other work that delays a stopping member for this long is repeated without it.
   Duration handover_timeout = std::chrono::seconds(20);
+  // The driver looks for stragglers within a step from this many positions per member on. In a
+  // smaller one, fixed costs make a member look slow.
+  std::uint64_t min_monitored_position_count = 20'000;
   Duration gather_timeout = std::chrono::seconds(3);
   // An attempt ends if no member has run a task or received a round's frame for this long.
   Duration stall_timeout = std::chrono::seconds(10);

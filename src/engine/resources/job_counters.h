@@ -85,11 +85,25 @@ class ReadErrors {
 
 // One node's counters for one job, across its attempts. The lists are indexed by Counter.
 struct JobCounters {
+  // A machine that stays slow would otherwise cost a handover after each `duration`.
+  void record_retirement(TimePoint now, Duration duration) {
+    constexpr int kMaxDoublingCount = 6;
+    retired_until = now + duration * (1 << std::min(retirement_count++, kMaxDoublingCount));
+  }
+
+  // Returns what the timeouts of the job's peers grow by. The event thread of a member with long
+  // steps can be busy for seconds, also in a replay and between two attempts.
+  [[nodiscard]] Duration get_extra_timeout() const {
+    constexpr int kStepsPerExtraTimeout = 8;
+    return std::min<Duration>(step_duration / kStepsPerExtraTimeout, std::chrono::seconds(10));
+  }
+
   SumList pending;     // Not yet in any report.
   SumList totals;      // The whole job's, at the last round that this node completed.
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
-  std::uint64_t next_epoch = 0;  // This and the next field are those of InviteReply.
+  std::uint64_t next_epoch = 0;  // This and the next two fields are those of InviteReply.
   bool has_planned_end = false;
+  bool has_aborted_tasks = false;
   SpeedEstimate speed;
   std::shared_ptr<ThreadWaitTime> thread_wait_time = std::make_shared<ThreadWaitTime>();
   Duration reported_wait_time{};  // Its wait_time at the last report.
@@ -98,6 +112,8 @@ struct JobCounters {
   bool is_disk_excluded = false;               // By the last invitation, for its read errors.
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   std::map<NodeId, int> stall_report_counts;   // By suspect; see AttemptLinks::check_deliveries.
+  int retirement_count = 0;
+  Duration step_duration{};  // Of the last whole step, or of any longer round since.
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
   std::map<NodeId, std::uint64_t> late_expansion_counts;
 };

@@ -301,6 +301,7 @@ void Process::run_callback(const std::function<void()>& callback) {
   busy_end_time_ =
       context_.events.get_time() + context_.options.event_duration.draw_sample(context_.random);
   callback();
+  event_thread_time_ += busy_end_time_ - context_.events.get_time();
   context_.current_node = previous_node;
 }
 

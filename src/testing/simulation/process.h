@@ -66,6 +66,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   void run_disconnect_handlers(NodeId peer);
 
   [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] Duration get_thread_time() const override { return event_thread_time_; }
   [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override;
   [[nodiscard]] std::unique_ptr<Timer> start_timer(Duration delay,
                                                    std::function<void()> callback) override;
@@ -120,6 +121,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   Duration wall_offset_{};
   std::uint32_t slowdown_factor_ = 1;
   std::uint32_t compute_slowdown_factor_ = 1;
+  Duration event_thread_time_{};
   Duration busy_end_time_{};  // Of the event thread.
   bool has_deferred_wakeup_ = false;
   bool is_paused_ = false;
