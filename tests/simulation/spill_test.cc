@@ -19,7 +19,7 @@ class SpillTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> 
     Scenario scenario = create_large_job_scenario(kSpillingNodeCount, 1);
     scenario.tuning.run_memory_bytes = 3000;
     scenario.tuning.max_frame_size = 256;
-    scenario.tuning.max_task_key_count = 32;
+    scenario.tuning.max_task_key_count = 16;
     scenario.tuning.conversion_depth = GetParam();
     return scenario;
   }

@@ -19,9 +19,12 @@ constexpr std::uint64_t kMaxExcessPercent = 120;
 }  // namespace
 
 void limit_shares_by_storage(const wire::RoundSummary& summary, std::span<std::uint32_t> shares) {
-  const std::span<const std::uint64_t> storage_bytes(
-      summary.storage_bytes().data(),
-      std::min<std::size_t>(summary.storage_bytes_size(), shares.size()));
+  if (summary.storage_bytes().empty()) return;
+  std::vector<std::uint64_t> storage_bytes(shares.size(), UINT64_MAX);
+  for (int index = 0; index + 1 < summary.storage_bytes_size(); index += 2) {
+    if (const std::uint64_t slot = summary.storage_bytes(index); slot < shares.size())
+      storage_bytes[slot] = summary.storage_bytes(index + 1);
+  }
   WideCount total_bytes = 0;
   for (std::size_t slot = 0; slot < storage_bytes.size(); ++slot)
     total_bytes += shares[slot] > 0 ? storage_bytes[slot] : 0;

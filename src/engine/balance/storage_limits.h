@@ -9,7 +9,7 @@ namespace neroli {
 
 // Lowers each of the target `shares`, which are by slot, whose runs could soon exceed that member's
 // memory and disk, and raises the others in proportion. If all members are short, none gets much
-// more than its part of their storage. A slot without a report in `summary` has no limit.
+// more than its part of their storage. A slot that has reported no storage has no limit.
 void limit_shares_by_storage(const wire::RoundSummary& summary, std::span<std::uint32_t> shares);
 
 }  // namespace neroli

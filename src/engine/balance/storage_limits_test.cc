@@ -13,7 +13,10 @@ std::vector<std::uint32_t> compute_limited_shares(std::vector<std::uint32_t> sha
                                                   const std::vector<std::uint64_t>& storage_bytes,
                                                   std::uint64_t run_bytes) {
   wire::RoundSummary summary;
-  summary.mutable_storage_bytes()->Add(storage_bytes.begin(), storage_bytes.end());
+  for (std::size_t slot = 0; slot < storage_bytes.size(); ++slot) {
+    summary.add_storage_bytes(slot);
+    summary.add_storage_bytes(storage_bytes[slot]);
+  }
   summary.set_run_bytes(run_bytes);
   limit_shares_by_storage(summary, shares);
   return shares;

@@ -386,9 +386,15 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   report.add_disk_used_bytes(disk.used_bytes);
   // The rest is for the snapshots and the trace entries, which no spill can displace.
   constexpr std::uint64_t kDiskBytesPerSpilledByte = 4;
-  report.add_storage_bytes(
+  // Every member receives every report, so it omits an ample storage.
+  constexpr std::uint64_t kAmpleStorageFactor = 64;
+  const std::uint64_t storage_bytes =
       (disk.capacity_bytes / kDiskBytesPerSpilledByte) +
-      std::min(node_.run_store->get_capacity_bytes(), DiskUsage::kMaxCapacityBytes));
+      std::min(node_.run_store->get_capacity_bytes(), DiskUsage::kMaxCapacityBytes);
+  if (storage_bytes / kAmpleStorageFactor <= *context_->run_bytes) {
+    report.add_storage_bytes(table_->get_slot());
+    report.add_storage_bytes(storage_bytes);
+  }
   report.set_run_bytes(*context_->run_bytes);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   const Duration wait_time =

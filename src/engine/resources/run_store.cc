@@ -280,8 +280,10 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   };
   if (run.kind_ == RunKind::kScattered) {
     runs = claim_newest_runs(std::max(byte_count, get_batch_bytes()), /*is_eviction=*/false);
-    // Tables can be evicted too.
-    if (runs.empty()) accountant_.restore_headroom(accountant_.get_headroom_bytes() * 5 / 8);
+    // Tables can be evicted too. With less memory, that would mostly hit the steppers.
+    constexpr std::uint64_t kMinEvictionCapacityBytes = std::uint64_t{64} << 20;
+    if (runs.empty() && get_capacity_bytes() >= kMinEvictionCapacityBytes)
+      accountant_.restore_headroom(accountant_.get_headroom_bytes() * 5 / 8);
     if (runs.empty() && is_over_limit()) claim_own_run();
   } else {
     claim_own_run();
