@@ -1,1 +1,65 @@
 # Spilling as sequential disk work
+
+**Problem.** A spilled search read more per position as its depths grew. With 100 MiB and no page cache, `parking-slide-2g` as single positions had read
+15 GB for 1 GB written after 70 s, in 3.6 million reads, and had found a tenth of its positions. In memory it takes 17 s.
+
+A task's candidates belong to most tasks of the next round. T tasks therefore read T² slices, each at least a page.
+
+| option | verdict |
+| --- | --- |
+| Larger tasks alone | The slices still shrink with the square of the depth. |
+| A read buffer per run, as in a k-way merge | Thousands of runs need more than the memory. |
+| Interleaving the runs of a batch in the file | Every run keeps its index, and a snapshot reads it in thousands of pieces. |
+| **Merging each batch into disjoint runs** | Built, as tasks of the round. A task reads one slice per quarter of the memory. The duplicates that a merge removes are subtracted from the round's written digest, so the next round still detects a lost key. |
+
+With it came pages of 1 KiB that hold their own checksums, tasks that are sized by their input bytes, and a prefetch of whole runs instead
+of the kernel's readahead (8 MiB here, which read 2.5 times the requested bytes of labels). These were measured only together: the same job then read 2.2 bytes per
+byte written, in a tenth of the reads per position.
+
+## Results
+
+`bench/spill` on an idle 32-core machine whose disk writes 1.7 and reads 2.3 GB/s, in single runs, two at a time on separate cores. It keeps the page cache
+near the nodes' total `--memory` with `posix_fadvise`. That drops pages as a cgroup would, but does not throttle a writer. Reads include those of snapshots and tables.
+
+| search | nodes × threads | MiB per node: needed, given | seconds: in memory, spilled | ratio | read per byte spilled |
+| --- | --- | --- | --- | --: | --: |
+| `parking-slide-2g`, positions | 1 × 3 | 816, 84 | 41, 78 | 1.9 | 2.5 |
+| The same | 3 × 2 | 484, 64 | 27, 46 | 1.7 | 2.9 |
+| `parking-slide-140g`, labels | 1 × 4 | 2,407, 240 | 20, over 100 | over 5 | 1.7 |
+| The same | 3 × 2 | 1,226, 150 | 19, 71 | 3.8 | 2.2 |
+| `tray-1-1-step`, matrices | 1 × 2 | 514, 64 | 16, over 90 | over 5.6 | 1.7 |
+| The same | 3 × 2 | 252, 64 | 7.9, 56 | 7.0 | 1.7 |
+
+The unfinished runs had counted 68% and 89% of their positions, and their last column is per byte written. The rows of matrices precede the fix below.
+
+| miss | limit |
+| --- | --- |
+| Labels | Every step rewrites every live label, at 40 bytes: the disk alone needs about 35 s. A task's admission assumes the largest bucket so far, so mostly one task runs. Untried: admitting by the task's own buckets, and coding a label against its predecessor. |
+| Matrices at 64 MiB | The plan and the steppers leave almost nothing for runs, so about 30 GB pass the disk in a search of 16 s. |
+| Large matrices | Spilled tables are written once and read at every depth. The first billion positions of `sliding-step-40g` read 43 GB for 13 GB written, with 400 MiB. Untried: storing the neighbor lists that bands share only once. |
+
+## What failed
+
+- To give the candidates their batch, a spill first evicted other memory. At 64 MiB that hit the steppers, and doubled the system time of matrices with page faults. It now needs 64 MiB for runs.
+- Merging candidates that had already spilled wrote 55% more there. They now stay as they are, as do those that arrive after a member's report.
+- A higher trim threshold of the allocator changed nothing.
+- Wrong guess: that the waits for I/O threads serialized the labels. It was the admission. Up to 5 more prefix bits below 512 MiB relieve it, but do not keep `known_bug_representation_restart` within its tables.
+
+## A hung disk
+
+A compute thread that blocks in `pwrite` also holds the evictor's lock, so small jobs waited with it. Replacing blocked threads would cost nothing while the disk works, but
+frees neither that lock nor the task's memory. Tasks now hand their blocking calls to I/O threads, and stop waiting when their attempt ends; an eviction waits 1 s.
+A read of cached pages stays on its thread (`RWF_NOWAIT`), and writes go in batches of up to 4 MiB, because each handover costs two scheduling delays. A single node's large search
+still waits for its disk, and keeps its threads until it is cancelled.
+
+## A short disk
+
+Both balancers follow the target shares, so a member's share is limited by its storage. I first counted the whole disk, with a factor of 3. A node with 150 MiB beside two large ones
+then still left `parking-slide-2g` at depth 57: the log took three times the space of the runs, and ranges move three depths late. Now only a quarter of the disk counts, with a factor of 2.
+With 300 MiB, that node used 261, expanded 13% of the positions, and the job had no recovery. The case of 150 MiB was not run again.
+
+**Not built.** A node whose spill fails nevertheless leaves with all its ranges. Keeping a part needs a replay that moves the rest before the first step.
+
+## The trace
+
+The depths that a trace computes again may now take half of the memory for runs instead of 32 MiB. Those of `known_bug_trace_restart` exceed a node of 64 MiB even so.
