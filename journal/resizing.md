@@ -68,6 +68,10 @@ at once. A resize appends one for the new hosts, and each node presents the firs
 
 ## Measurements
 
+`ResizeFaultTest` passes 6,000 seeds, and `ResizedSearchTest` 1,000, of which the 500 without a fault repeat no work. The
+first version of the former missed an omitted transfer in 200 seeds, because reads and anti-entropy repair a record within a
+second. It now shrinks to the nodes that lack a record, and pauses its reads, and finds that bug at seed 6.
+
 Single runs of `tests/cli/resize_scale.py` on 8 to 12 cores of a machine with a load average of about 55 on 32. Two clients solve
 small jobs throughout. The time of a job runs from its first request to its result, with any failover.
 

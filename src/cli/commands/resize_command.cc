@@ -45,7 +45,7 @@ class ResizeCommand {
       : options_(options), cluster_(std::move(cluster)), hosts_(std::move(hosts)) {}
 
   void resize_cluster() {
-    send_request({client::Method::kGet, kConfigurationTarget, ""});
+    read_configuration();
     write_bootstrap_permission(cluster_, /*may_bootstrap=*/false);
     // Any target serves to finish a change that cannot be abandoned.
     while (get_config().phase >= ResizePhase::kJoint) take_step(get_config().nodes);
@@ -80,6 +80,15 @@ class ResizeCommand {
   using Clock = std::chrono::steady_clock;
 
   [[nodiscard]] const ClusterConfig& get_config() const { return cluster_.config; }
+
+  void read_configuration() {
+    try {
+      send_request({client::Method::kGet, kConfigurationTarget, ""});
+    } catch (const client::UnavailableError& error) {
+      throw client::UnavailableError(
+          fmt::format("{}; `cluster up` starts any stopped nodes, old or new", error.what()));
+    }
+  }
 
   // Returns true if the cluster has `target_nodes`, or is on its way to them.
   [[nodiscard]] bool has_target(const std::vector<NodeConfig>& target_nodes) const {
