@@ -168,7 +168,7 @@ class SshLauncher final : public NodeLauncher {
           R"sh(test "$(df -k --output=avail . | tail -n 1)" -lt {1}; then )sh"
           R"sh(rm -f -- {0}/[0-9a-f]*-*.log {0}/.temporary-*; fi; )sh",
           quote_for_shell(
-              (get_data_directory(cluster_.config.nodes[node_id]) / "positions").string()),
+              (get_data_directory(cluster_.config.get_node(node_id)) / "positions").string()),
           min_kibibytes);
     }
     return script;
