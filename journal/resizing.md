@@ -63,6 +63,8 @@ at once. A resize appends one for the new hosts, and each node presents the firs
   majority, and one of them failed: the joining ones then had too few sources to catch up. The step now awaits each one that answers.
 - A node that has handed its searches over starts no further one, so an interrupted resize would have stalled its queue. It now
   reports itself unready.
+- `ClusterConfig::nodes` is still a vector, and new code soon indexed it by ID again. `cluster restart` over ssh then crashed after a
+  move, which the test of that move showed.
 - Members took the exchange grid from the larger of the driver's roster and their own node count at their start. After a resize,
   these differ among the members, so only the driver's counts.
 
