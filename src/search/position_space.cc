@@ -7,8 +7,7 @@
 #include "search/moves/board/board_batch_decoder.h"
 #include "search/moves/board/board_layout.h"
 #include "search/moves/board/weighted_generator.h"
-#include "search/moves/group/carry_generator.h"
-#include "search/moves/group/group_generator.h"
+#include "search/moves/group/sliced_group_generator.h"
 #include "search/moves/group/tile_generator.h"
 #include "search/moves/key_packing.h"
 #include "search/moves/lane/lane_batch_decoder.h"
@@ -85,13 +84,12 @@ class GroupSpace final : public LayoutSpace<BoardLayout> {
 
   [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
     if (auto generator = create_tile_generator(get_layout(), tables_)) return generator;
-    if (tables_.is_push) return create_group_generator(get_layout(), tables_);
-    return create_carry_generator(get_layout(), tables_, carry_plan_);
+    return create_sliced_group_generator(get_layout(), tables_, group_plan_);
   }
 
  private:
   GroupTables tables_;
-  LazyCarryPlan carry_plan_{tables_};
+  LazyGroupPlan group_plan_{get_layout(), tables_};
 };
 
 class WeightedSpace final : public LayoutSpace<BoardLayout> {

@@ -182,11 +182,11 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesWithGroups) {
 }
 
 // Only large batches get the bit-sliced generator.
-TEST_F(MoveGeneratorTest, MatchesReferenceOnLargeBatchesUnderCarry) {
+TEST_F(MoveGeneratorTest, MatchesReferenceOnLargeBatchesWithGroups) {
   for (std::uint64_t seed = 1000; seed < 1400 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const Puzzle puzzle = generate_random_rule_puzzle(seed);
-    if (!puzzle.can_carry) continue;
+    if (!puzzle.can_carry && puzzle.metric != Metric::kPush) continue;
     const RuleTable rules(puzzle);
     const Sample walk = sample_positions(puzzle, rules, 5'000, random_);
     Sample sample = walk;

@@ -13,15 +13,15 @@
 #include <algorithm>
 #include <vector>
 
-#include "search/moves/group/carry_decoder-inl.h"
+#include "search/moves/group/group_decoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 class CarryEncoder {
  public:
-  CarryEncoder(const BoardLayout& layout, const GroupTables& tables, const CarryPlan& plan,
-               const CarryDecoder& decoder)
+  CarryEncoder(const BoardLayout& layout, const GroupTables& tables, const GroupPlan& plan,
+               const GroupDecoder& decoder)
       : layout_(layout),
         tables_(tables),
         plan_(plan),
@@ -44,7 +44,7 @@ class CarryEncoder {
 
   // Both arrays are by stop of the group's graph. A key is in at most one of `starts`. It gets a
   // successor for each other stop of `reached` that has it.
-  HWY_NOINLINE void add_moves(const CarryPlan::Group& group, std::size_t class_index,
+  HWY_NOINLINE void add_moves(const GroupPlan::Group& group, std::size_t class_index,
                               const StoredMask* starts, const StoredMask* reached) {
     const GroupGraph& graph = group.graph;
     const auto get_moves = [&](std::size_t stop) NEROLI_INLINE_LAMBDA {
@@ -70,9 +70,9 @@ class CarryEncoder {
   }
 
   // Records the members of the group in the keys `indices`, whose carrier is on `anchor`.
-  HWY_INLINE void remove_group(const CarryPlan::Group& group, std::size_t carrier_class,
+  HWY_INLINE void remove_group(const GroupPlan::Group& group, std::size_t carrier_class,
                                CellIndex anchor, std::span<const KeyWord> indices) {
-    const KeyWord* const keys = decoder_.get_column(0);
+    const KeyWord* const keys = decoder_.get_batch().get_key_column(0);
     const KeyWord carrier_bits = get_anchor(carrier_class, anchor).key_bits;
     for (const std::size_t index : indices) {
       base_keys_[index] = keys[index] ^ carrier_bits;
@@ -95,7 +95,7 @@ class CarryEncoder {
     }
   }
 
-  HWY_INLINE void append_successors(const CarryPlan::Group& group, std::size_t carrier_class,
+  HWY_INLINE void append_successors(const GroupPlan::Group& group, std::size_t carrier_class,
                                     CellIndex anchor, std::span<const KeyWord> indices) {
     if (successors_.get_size() >= word_limit_) [[unlikely]] {
       (*sink_)(successors_.get_words());
@@ -120,10 +120,10 @@ class CarryEncoder {
     }
   }
 
-  HWY_INLINE void write_key(const CarryPlan::Group& group, std::size_t carrier_class,
+  HWY_INLINE void write_key(const GroupPlan::Group& group, std::size_t carrier_class,
                             CellIndex anchor, std::size_t index, std::span<KeyWord> key) const {
     for (std::size_t word = 0; word < key.size(); ++word)
-      key[word] = decoder_.get_column(word)[index];
+      key[word] = decoder_.get_batch().get_key_column(word)[index];
     for (std::size_t member = 0; member < group.members.size(); ++member) {
       const std::size_t class_index = member == 0 ? carrier_class : member_classes_[member][index];
       const int offset = group.members[member].offset;
@@ -155,8 +155,8 @@ class CarryEncoder {
 
   const BoardLayout& layout_;
   const GroupTables& tables_;
-  const CarryPlan& plan_;
-  const CarryDecoder& decoder_;
+  const GroupPlan& plan_;
+  const GroupDecoder& decoder_;
   bool has_plain_keys_;  // One word, without a sorted list.
 
   // By key of the batch, for the current group.

@@ -1,8 +1,11 @@
-#include "search/moves/group/carry_plan.h"
+#include "search/moves/group/group_plan.h"
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <utility>
+
+#include "search/moves/key_batch.h"
 
 namespace neroli {
 namespace {
@@ -14,11 +17,11 @@ constexpr std::size_t kMaxStopZoneCount = 1 << 18;
 // The same for the nodes and conjunctions of all graphs.
 constexpr std::size_t kMaxGraphSize = 1 << 16;
 
-class CarryPlanner {
+class GroupPlanner {
  public:
-  explicit CarryPlanner(const GroupTables& tables) : tables_(tables) {}
+  explicit GroupPlanner(const GroupTables& tables) : tables_(tables) {}
 
-  std::optional<CarryPlan> build_plan() && {
+  std::optional<GroupPlan> build_plan() && {
     plan_.first_class_placements.push_back(0);
     for (const GroupTables::Class& table : tables_.classes) {
       plan_.first_class_placements.push_back(plan_.first_class_placements.back() +
@@ -26,13 +29,10 @@ class CarryPlanner {
     }
     if (plan_.first_class_placements.back() > kMaxPlacementCount) return std::nullopt;
     for (std::size_t index = 0; index < tables_.classes.size(); ++index) add_to_kind(index);
-    for (const CarryPlan::Kind& kind : plan_.kinds) {
-      for (const CellIndex anchor : get_table(kind).cell_by_rank) {
-        if (!add_carrier_stop(kind.class_indices.front(), anchor)) return std::nullopt;
-      }
-    }
-    for (const auto& [members, stops] : stops_by_members_) {
-      if (!add_group(members, stops)) return std::nullopt;
+    if (tables_.is_push) {
+      for (const Direction direction : kStepDirections) add_push_tables(direction);
+    } else if (!add_carried_groups()) {
+      return std::nullopt;
     }
     for (const GroupTables::GoalTest& test : tables_.goals) add_goal(test);
     return std::move(plan_);
@@ -41,7 +41,7 @@ class CarryPlanner {
  private:
   using ZoneList = std::vector<std::uint16_t>;
 
-  [[nodiscard]] const GroupTables::Class& get_table(const CarryPlan::Kind& kind) const {
+  [[nodiscard]] const GroupTables::Class& get_table(const GroupPlan::Kind& kind) const {
     return tables_.classes[kind.class_indices.front()];
   }
 
@@ -50,17 +50,19 @@ class CarryPlanner {
     const auto is_alike = [](const GroupTables::Anchor& left, const GroupTables::Anchor& right) {
       return left.steps == right.steps && left.is_stop == right.is_stop;
     };
-    const auto match = std::ranges::find_if(plan_.kinds, [&](const CarryPlan::Kind& kind) {
+    const auto match = std::ranges::find_if(plan_.kinds, [&](const GroupPlan::Kind& kind) {
       return get_table(kind).covered_zones == table.covered_zones &&
              get_table(kind).pocket_zones == table.pocket_zones &&
              std::ranges::equal(get_table(kind).anchors, table.anchors, is_alike);
     });
     const std::size_t kind_index = match - plan_.kinds.begin();
     if (match == plan_.kinds.end()) {
-      plan_.kinds.push_back({{}, plan_.zones_by_placement.size()});
+      plan_.kinds.push_back({{}, plan_.placements.size(), {}});
       unused_piece_counts_.push_back(0);
-      for (const CellIndex anchor : table.cell_by_rank)
+      for (const CellIndex anchor : table.cell_by_rank) {
+        plan_.placements.push_back({static_cast<std::uint16_t>(kind_index), anchor});
         plan_.zones_by_placement.push_back(tables_.list_covered_zones(class_index, anchor));
+      }
     }
     plan_.kinds[kind_index].class_indices.push_back(class_index);
     unused_piece_counts_[kind_index] += table.pieces.count;
@@ -72,13 +74,42 @@ class CarryPlanner {
            tables_.classes[member.class_index].anchors[anchor + member.offset].rank;
   }
 
-  // This and the next two functions return false if the plan exceeds a limit.
+  void add_push_tables(Direction direction) {
+    const int distance = tables_.step_distances[direction];
+    for (GroupPlan::Kind& kind : plan_.kinds) {
+      const std::size_t class_index = kind.class_indices.front();
+      const std::vector<GroupTables::Anchor>& anchors = get_table(kind).anchors;
+      kind.entered_zones.resize(anchors.size());
+      for (std::size_t anchor = 0; anchor < anchors.size(); ++anchor) {
+        if (((anchors[anchor].steps >> direction) & 1) == 0) continue;
+        std::ranges::set_difference(tables_.list_covered_zones(class_index, anchor + distance),
+                                    tables_.list_covered_zones(class_index, anchor),
+                                    std::back_inserter(kind.entered_zones[anchor][direction]));
+      }
+    }
+    std::vector<std::uint16_t>& order = plan_.push_orders[direction];
+    order.resize(plan_.placements.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, std::greater(), [&](std::uint16_t placement) {
+      return plan_.placements[placement].anchor * distance;
+    });
+  }
+
+  // This and the next three functions return false if the plan exceeds a limit.
+  bool add_carried_groups() {
+    for (const auto [kind_index, anchor] : plan_.placements) {
+      if (!add_carrier_stop(plan_.kinds[kind_index].class_indices.front(), anchor)) return false;
+    }
+    return std::ranges::all_of(
+        stops_by_members_, [&](const auto& entry) { return add_group(entry.first, entry.second); });
+  }
+
   bool add_carrier_stop(std::size_t class_index, CellIndex anchor) {
     const std::vector<std::uint64_t>& pockets = tables_.classes[class_index].pocket_zones;
     std::vector<GroupMember> candidates;
     if (!pockets.empty()) {
       const ZoneList pocket = tables_.zones.list_zones(pockets, anchor);
-      for (const CarryPlan::Kind& kind : plan_.kinds) {
+      for (const GroupPlan::Kind& kind : plan_.kinds) {
         std::size_t placement = kind.first_placement;
         for (const CellIndex stop : get_table(kind).cell_by_rank) {
           if (std::ranges::includes(pocket, plan_.zones_by_placement[placement++]))
@@ -119,7 +150,7 @@ class CarryPlanner {
     if (stops.size() == 1) return true;
     std::optional<GroupGraph> graph = build_group_graph(tables_, members, stops);
     if (!graph) return false;
-    CarryPlan::Group group{members, {}, *std::move(graph), {}};
+    GroupPlan::Group group{members, {}, *std::move(graph), {}};
     graph_size_ += group.graph.anchors.size() + group.graph.conjunctions.size();
     for (const GroupMember& member : members)
       group.member_kinds.push_back(kind_by_class_[member.class_index]);
@@ -133,7 +164,7 @@ class CarryPlanner {
   }
 
   void add_goal(const GroupTables::GoalTest& test) {
-    CarryPlan::Goal& goal = plan_.goals.emplace_back();
+    GroupPlan::Goal& goal = plan_.goals.emplace_back();
     goal.empty_zones = tables_.zones.list_zones(test.empty_zones, 0);
     for (const GroupTables::GoalTest::Placement& required : test.placements) {
       std::vector<std::uint16_t>& placements = goal.placements.emplace_back();
@@ -150,7 +181,7 @@ class CarryPlanner {
   }
 
   const GroupTables& tables_;
-  CarryPlan plan_;
+  GroupPlan plan_;
   std::vector<std::size_t> kind_by_class_;
   std::vector<std::size_t> unused_piece_counts_;  // By kind: those that are not in `members`.
   std::map<std::vector<GroupMember>, std::vector<CellIndex>> stops_by_members_;
@@ -160,8 +191,11 @@ class CarryPlanner {
 
 }  // namespace
 
-const CarryPlan* LazyCarryPlan::get_plan() const {
-  std::call_once(once_flag_, [&] { plan_ = CarryPlanner(tables_).build_plan(); });
+const GroupPlan* LazyGroupPlan::get_plan() const {
+  if (tables_.is_push && (layout_.piece_count > GroupPlan::kMaxPushedPieceCount ||
+                          layout_.key_word_count > KeyBatch::kMaxJoinedWordCount))
+    return nullptr;
+  std::call_once(once_flag_, [&] { plan_ = GroupPlanner(tables_).build_plan(); });
   return plan_ ? &*plan_ : nullptr;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
@@ -12,13 +13,22 @@
 
 namespace neroli {
 
-// Every group that can move under `carry`, for a generator that keeps one mask of keys per
+// The tables of a generator that keeps one mask of keys per
 // placement. A placement is a stop of a class or of a kind. A kind consists of the classes that
 // have the same shape, steps and stops. Immutable.
-struct CarryPlan {
+struct GroupPlan {
+  static constexpr std::size_t kMaxPushedPieceCount = 64;
+
   struct Kind {
     std::vector<std::size_t> class_indices;
     std::size_t first_placement = 0;  // That of rank 0.
+    // Under `push`, by anchor and Direction: the zones that a step enters.
+    std::vector<std::array<std::vector<std::uint16_t>, 4>> entered_zones;
+  };
+
+  struct Placement {
+    std::uint16_t kind_index = 0;
+    CellIndex anchor = 0;
   };
 
   // The carriers of one kind, each with the same kinds of pieces at the same offsets, or with none.
@@ -41,22 +51,27 @@ struct CarryPlan {
   std::vector<std::size_t> first_class_placements;  // By class, and their total count.
   std::vector<Kind> kinds;
   std::vector<std::vector<std::uint16_t>> zones_by_placement;  // Of kinds.
-  std::vector<Group> groups;
+  std::vector<Placement> placements;                           // Of kinds.
+  std::vector<Group> groups;  // Under `carry`: every group that can move.
+  // Under `push`, by Direction: the placements of kinds, those that are farthest in it first.
+  std::array<std::vector<std::uint16_t>, 4> push_orders;
   std::vector<Goal> goals;
 };
 
 // Builds the plan at its first use, which small searches never reach. Thread-safe.
-class LazyCarryPlan {
+class LazyGroupPlan {
  public:
-  explicit LazyCarryPlan(const GroupTables& tables) : tables_(tables) {}
+  LazyGroupPlan(const BoardLayout& layout, const GroupTables& tables)
+      : layout_(layout), tables_(tables) {}
 
-  // Returns null if the puzzle has too many placements or groups.
-  [[nodiscard]] const CarryPlan* get_plan() const;
+  // Returns null if the puzzle has too many placements, groups or pushed pieces.
+  [[nodiscard]] const GroupPlan* get_plan() const;
 
  private:
+  const BoardLayout& layout_;
   const GroupTables& tables_;
   mutable std::once_flag once_flag_;
-  mutable std::optional<CarryPlan> plan_;
+  mutable std::optional<GroupPlan> plan_;
 };
 
 }  // namespace neroli

@@ -1,11 +1,11 @@
-// Turns a batch of keys into one mask per placement of a CarryPlan and per zone.
+// Turns a batch of keys into one mask per placement of a GroupPlan and per zone.
 // Highway includes this file once per target.
 
-#if defined(NEROLI_SEARCH_CARRY_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef NEROLI_SEARCH_CARRY_DECODER_INL_H
-#undef NEROLI_SEARCH_CARRY_DECODER_INL_H
+#if defined(NEROLI_SEARCH_GROUP_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_GROUP_DECODER_INL_H
+#undef NEROLI_SEARCH_GROUP_DECODER_INL_H
 #else
-#define NEROLI_SEARCH_CARRY_DECODER_INL_H
+#define NEROLI_SEARCH_GROUP_DECODER_INL_H
 #endif
 
 #include <hwy/highway.h>
@@ -14,8 +14,8 @@
 #include <bit>
 #include <vector>
 
-#include "search/keys/key_buffer.h"
-#include "search/moves/group/carry_plan.h"
+#include "search/moves/group/group_plan.h"
+#include "search/moves/key_batch.h"
 #include "search/moves/simd_key_mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -42,29 +42,25 @@ HWY_INLINE std::span<const KeyWord> list_mask_keys(KeyMask mask, KeyIndexArray& 
   return {indices.data(), end};
 }
 
-class CarryDecoder {
+class GroupDecoder {
  public:
-  CarryDecoder(const BoardLayout& layout, const GroupTables& tables, const CarryPlan& plan)
+  GroupDecoder(const BoardLayout& layout, const GroupTables& tables, const GroupPlan& plan)
       : layout_(layout),
         tables_(tables),
         plan_(plan),
-        columns_(layout.key_word_count * kMaskKeyCount),
-        bit_masks_(columns_.size()),
+        batch_(layout.key_word_count, layout.prefix_hash, kMaskKeyCount),
+        bit_masks_(layout.key_word_count * kMaskKeyCount),
         class_masks_(plan.first_class_placements.back()),
         kind_masks_(plan.zones_by_placement.size()),
         zone_masks_(tables.zones.get_zone_count()),
-        value_masks_(std::bit_ceil(tables.classes.front().anchors.size())),
-        key_(layout.key_word_count) {
-    // An empty result must be followed by padding too.
-    goal_keys_.reserve_words(0);
-  }
+        value_masks_(std::bit_ceil(tables.classes.front().anchors.size())) {}
 
   // Precondition: `keys` has at most kMaskKeyCount keys.
   HWY_NOINLINE void decode_keys(std::span<const KeyWord> keys) {
     load_columns(keys);
     for (std::vector<StoredMask>* masks : {&class_masks_, &kind_masks_, &zone_masks_})
       fill_masks(*masks, create_empty_mask());
-    for (const CarryPlan::Kind& kind : plan_.kinds) {
+    for (const GroupPlan::Kind& kind : plan_.kinds) {
       for (const std::size_t class_index : kind.class_indices) {
         const std::span masks = decode_class(class_index);
         for (std::size_t rank = 0; rank < masks.size(); ++rank)
@@ -79,10 +75,8 @@ class CarryDecoder {
     }
   }
 
-  // Returns word `word_index` of each key, without the prefix hash.
-  [[nodiscard]] const KeyWord* get_column(std::size_t word_index) const {
-    return &columns_[word_index * kMaskKeyCount];
-  }
+  [[nodiscard]] KeyBatch& get_batch() { return batch_; }
+  [[nodiscard]] const KeyBatch& get_batch() const { return batch_; }
   [[nodiscard]] const StoredMask& get_class_mask(std::size_t class_index, std::size_t rank) const {
     return class_masks_[plan_.first_class_placements[class_index] + rank];
   }
@@ -92,10 +86,9 @@ class CarryDecoder {
   // Returns, by zone, the keys in which a piece covers it.
   [[nodiscard]] std::span<const StoredMask> get_zone_masks() const { return zone_masks_; }
 
-  // Precondition: `keys` were decoded last.
-  HWY_NOINLINE std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) {
+  HWY_NOINLINE std::span<const KeyWord> find_goal_keys() {
     KeyMask goals = create_empty_mask();
-    for (const CarryPlan::Goal& goal : plan_.goals) {
+    for (const GroupPlan::Goal& goal : plan_.goals) {
       KeyMask matches = load_mask(all_keys_);
       for (const std::vector<std::uint16_t>& placements : goal.placements) {
         KeyMask placed = create_empty_mask();
@@ -107,25 +100,16 @@ class CarryDecoder {
         matches = matches.remove_keys(load_mask(zone_masks_[zone]));
       goals = goals | matches;
     }
-    goal_keys_.clear();
-    for (const std::size_t index : list_mask_keys(goals, indices_))
-      goal_keys_.append_words(keys.subspan(index * key_.size(), key_.size()));
-    return goal_keys_.get_words();
+    for (const std::size_t index : list_mask_keys(goals, indices_)) batch_.add_goal(index);
+    return batch_.get_expansion().goal_keys;
   }
 
  private:
   void load_columns(std::span<const KeyWord> keys) {
-    const std::size_t word_count = key_.size();
-    const std::size_t key_count = keys.size() / word_count;
-    if (word_count == 1) std::ranges::copy(keys, columns_.begin());
-    for (std::size_t index = 0; word_count > 1 && index < key_count; ++index) {
-      std::copy_n(&keys[index * word_count], word_count, key_.begin());
-      layout_.prefix_hash.toggle_hash(key_);
-      for (std::size_t word = 0; word < word_count; ++word)
-        columns_[(word * kMaskKeyCount) + index] = key_[word];
-    }
-    for (std::size_t word = 0; word < word_count; ++word)
-      transpose_column(get_column(word), &bit_masks_[word * kMaskKeyCount]);
+    batch_.load_keys(keys);
+    const std::size_t key_count = batch_.get_key_count();
+    for (std::size_t word = 0; word < layout_.key_word_count; ++word)
+      transpose_column(batch_.get_key_column(word), &bit_masks_[word * kMaskKeyCount]);
     for (std::size_t word = 0; word < kMaskWordCount; ++word) {
       const std::size_t bit_count = (key_count + kMaskWordCount - 1 - word) / kMaskWordCount;
       all_keys_.words[word] = bit_count == 64 ? ~KeyWord{0} : (KeyWord{1} << bit_count) - 1;
@@ -165,18 +149,16 @@ class CarryDecoder {
 
   const BoardLayout& layout_;
   const GroupTables& tables_;
-  const CarryPlan& plan_;
+  const GroupPlan& plan_;
 
   StoredMask all_keys_{};
-  std::vector<KeyWord> columns_;
+  KeyBatch batch_;
   std::vector<KeyWord> bit_masks_;  // One mask per bit of a key.
   std::vector<StoredMask> class_masks_;
   std::vector<StoredMask> kind_masks_;
   std::vector<StoredMask> zone_masks_;
   std::vector<StoredMask> value_masks_;
-  Key key_;
   KeyIndexArray indices_{};
-  KeyBuffer goal_keys_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

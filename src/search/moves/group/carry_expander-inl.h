@@ -1,38 +1,35 @@
-// Each bit of a mask belongs to one key of the batch. One flood fill on a GroupGraph finds the
-// moves of one group in all keys, whatever its stop in each.
+// One flood fill on a GroupGraph finds the moves of one group in all keys, whatever its stop in
+// each. Highway includes this file once per target.
 
-#define HWY_WANT_AVX3_DL
+#if defined(NEROLI_SEARCH_CARRY_EXPANDER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_CARRY_EXPANDER_INL_H
+#undef NEROLI_SEARCH_CARRY_EXPANDER_INL_H
+#else
+#define NEROLI_SEARCH_CARRY_EXPANDER_INL_H
+#endif
 
-#include "search/moves/group/carry_generator.h"
+#include <hwy/highway.h>
 
 #include <algorithm>
 #include <ranges>
+#include <vector>
 
-#include "search/moves/forwarding_generator.h"
-#include "search/moves/group/group_generator.h"
-
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "search/moves/group/carry_generator.cc"
-#include <hwy/foreach_target.h>
-#include <hwy/highway.h>
-
-#include "search/moves/group/carry_decoder-inl.h"
 #include "search/moves/group/carry_encoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
-namespace {
 
 class CarryExpander {
  public:
-  CarryExpander(const BoardLayout& layout, const GroupTables& tables, const CarryPlan& plan)
+  CarryExpander(const BoardLayout& layout, const GroupTables& tables, const GroupPlan& plan)
       : decoder_(layout, tables, plan),
         tables_(tables),
         plan_(plan),
+        piece_count_(layout.piece_count),
         encoder_(layout, tables, plan, decoder_) {
     std::size_t node_count = 0;
     std::size_t conjunction_count = 0;
-    for (const CarryPlan::Group& group : plan.groups) {
+    for (const GroupPlan::Group& group : plan.groups) {
       node_count = std::max(node_count, group.graph.anchors.size());
       conjunction_count = std::max(conjunction_count, group.graph.conjunctions.size());
     }
@@ -42,13 +39,17 @@ class CarryExpander {
     is_open_.resize(node_count);
   }
 
-  // Returns the approximate number of mask operations that expand_batch will take.
-  std::size_t decode_batch(std::span<const KeyWord> keys) {
+  static constexpr std::size_t kMinKeyCount = 32;
+
+  // Decodes `keys`, unless it returns false because the group generator is probably faster.
+  bool try_decode_batch(std::span<const KeyWord> keys) {
+    // The group generator's time per key and piece, in vector operations (journal/rule-speed.md).
+    constexpr std::size_t kScalarPieceCost = 48;
     decoder_.decode_keys(keys);
     present_groups_.clear();
     std::size_t cost = 0;
-    for (const CarryPlan::Group& group : plan_.groups) {
-      const CarryPlan::Kind& kind = plan_.kinds[group.member_kinds.front()];
+    for (const GroupPlan::Group& group : plan_.groups) {
+      const GroupPlan::Kind& kind = plan_.kinds[group.member_kinds.front()];
       const bool is_present = group.members.size() == 1 || is_group_present(group);
       if (!is_present) continue;
       present_groups_.push_back(&group);
@@ -58,29 +59,30 @@ class CarryExpander {
                  (4 * group.graph.anchors.size()) + (4 * group.graph.stop_count));
       }
     }
-    return cost;
+    return cost * KeyMask::kVectorCount <=
+           decoder_.get_batch().get_key_count() * piece_count_ * kScalarPieceCost;
   }
 
-  MoveGenerator::Expansion expand_batch(std::span<const KeyWord> keys, std::size_t word_limit,
+  MoveGenerator::Expansion expand_batch(std::size_t word_limit,
                                         const MoveGenerator::SuccessorSink& sink) {
     encoder_.start_batch(word_limit, sink);
-    for (const CarryPlan::Group* group : present_groups_) {
+    for (const GroupPlan::Group* group : present_groups_) {
       for (const std::size_t class_index : plan_.kinds[group->member_kinds.front()].class_indices)
         add_class_moves(*group, class_index);
     }
-    return {encoder_.get_successors(), decoder_.find_goal_keys(keys)};
+    return {encoder_.get_successors(), decoder_.find_goal_keys()};
   }
 
  private:
   // Returns the keys of `keys` that have the group's carried pieces as at its stop `stop`.
-  [[nodiscard]] HWY_INLINE KeyMask select_carried(const CarryPlan::Group& group, std::size_t stop,
+  [[nodiscard]] HWY_INLINE KeyMask select_carried(const GroupPlan::Group& group, std::size_t stop,
                                                   KeyMask keys) const {
     for (const std::uint16_t placement : group.get_placements(stop).subspan(1))
       keys = keys & load_mask(decoder_.get_kind_mask(placement));
     return keys;
   }
 
-  [[nodiscard]] bool is_group_present(const CarryPlan::Group& group) const {
+  [[nodiscard]] bool is_group_present(const GroupPlan::Group& group) const {
     for (std::size_t stop = 0; stop < group.graph.stop_count; ++stop) {
       const KeyMask keys = load_mask(decoder_.get_kind_mask(group.get_placements(stop).front()));
       if (!select_carried(group, stop, keys).is_empty()) return true;
@@ -89,7 +91,7 @@ class CarryExpander {
   }
 
   // A key can have the group once per piece of the carrier's class. Each pass takes the first.
-  void add_class_moves(const CarryPlan::Group& group, std::size_t class_index) {
+  void add_class_moves(const GroupPlan::Group& group, std::size_t class_index) {
     const GroupGraph& graph = group.graph;
     const GroupTables::Anchor* const anchors = tables_.classes[class_index].anchors.data();
     for (std::size_t stop = 0; stop < graph.stop_count; ++stop) {
@@ -115,7 +117,7 @@ class CarryExpander {
   }
 
   // Computes the conditions for `keys`, which have the group on starts_.
-  HWY_NOINLINE void find_open_nodes(const CarryPlan::Group& group, const KeyMask& keys) {
+  HWY_NOINLINE void find_open_nodes(const GroupPlan::Group& group, const KeyMask& keys) {
     const GroupGraph& graph = group.graph;
     StoredMask* const conditions = conditions_.data();
     StoredMask* output = conditions;
@@ -184,11 +186,12 @@ class CarryExpander {
     }
   }
 
-  CarryDecoder decoder_;
+  GroupDecoder decoder_;
   const GroupTables& tables_;
-  const CarryPlan& plan_;
+  const GroupPlan& plan_;
+  std::size_t piece_count_;
   CarryEncoder encoder_;
-  std::vector<const CarryPlan::Group*> present_groups_;
+  std::vector<const GroupPlan::Group*> present_groups_;
 
   std::vector<StoredMask> conditions_;
   // By node of the current graph.
@@ -199,67 +202,7 @@ class CarryExpander {
   std::vector<GroupGraph::Edge> open_edges_;
 };
 
-class CarryGenerator final : public ForwardingGenerator {
- public:
-  CarryGenerator(const BoardLayout& layout, const GroupTables& tables, const LazyCarryPlan& plan)
-      : ForwardingGenerator(create_group_generator(layout, tables)),
-        layout_(layout),
-        tables_(tables),
-        plan_(plan) {}
-
-  [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaskKeyCount; }
-
-  void set_successor_sink(std::size_t word_limit, const SuccessorSink& sink) override {
-    ForwardingGenerator::set_successor_sink(word_limit, sink);
-    successor_word_limit_ = word_limit;
-    successor_sink_ = sink;
-  }
-
-  Expansion expand_keys(std::span<const KeyWord> keys) override {
-    const std::size_t key_count = keys.size() / layout_.key_word_count;
-    const CarryPlan* const plan = key_count < kMinKeyCount ? nullptr : plan_.get_plan();
-    if (plan == nullptr) return ForwardingGenerator::expand_keys(keys);
-    if (!expander_) expander_ = std::make_unique<CarryExpander>(layout_, tables_, *plan);
-    const std::size_t cost = expander_->decode_batch(keys) * KeyMask::kVectorCount;
-    if (cost > key_count * layout_.piece_count * kScalarPieceCost)
-      return ForwardingGenerator::expand_keys(keys);
-    return expander_->expand_batch(keys, successor_word_limit_, successor_sink_);
-  }
-
- private:
-  static constexpr std::size_t kMinKeyCount = 32;
-  // The group generator's time per key and piece, in vector operations (journal/rule-speed.md).
-  static constexpr std::size_t kScalarPieceCost = 48;
-
-  const BoardLayout& layout_;
-  const GroupTables& tables_;
-  const LazyCarryPlan& plan_;
-  std::unique_ptr<CarryExpander> expander_;
-  std::size_t successor_word_limit_ = SIZE_MAX;
-  SuccessorSink successor_sink_;
-};
-
-}  // namespace
-
-std::unique_ptr<MoveGenerator> create_vector_carry_generator(const BoardLayout& layout,
-                                                             const GroupTables& tables,
-                                                             const LazyCarryPlan& plan) {
-  return std::make_unique<CarryGenerator>(layout, tables, plan);
-}
-
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
-#if HWY_ONCE
-namespace neroli {
-
-HWY_EXPORT(create_vector_carry_generator);
-
-std::unique_ptr<MoveGenerator> create_carry_generator(const BoardLayout& layout,
-                                                      const GroupTables& tables,
-                                                      const LazyCarryPlan& plan) {
-  return HWY_DYNAMIC_DISPATCH(create_vector_carry_generator)(layout, tables, plan);
-}
-
-}  // namespace neroli
 #endif
