@@ -216,6 +216,9 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .has_machines = share_.get_share() && !share_.is_share_empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step(),
                       .units = node_.get_job(request_.job_id)->units};
+  input.lacks_node =
+      std::ranges::any_of(environment_.configuration->get_node_ids(),
+                          [&](NodeId node_id) { return !input.replies.contains(node_id); });
   if (update_invitation_terms(input)) return schedule_recovery({});
   const RecoverySituation situation = describe_situation(input);
   RecoveryDecision decision = decide_recovery(situation);

@@ -155,17 +155,14 @@ double compute_replayed_share(const PlannedReplay& replay) {
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return, and workers rarely do.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
-                          const NodeResources& node, double replayed_share) {
+                          double replayed_share) {
   const std::chrono::microseconds search_time(
       get_sum(state.counters(), kElapsedMicrosecondCounter));
   const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
   const std::size_t width = state.width();
   if (have_all_restarted(input.replies) && input.members.size() < width)
     return std::min(replay_time, kMaxPowerLossDelay);
-  const bool lacks_node = std::cmp_less(
-      std::distance(input.replies.begin(), input.replies.lower_bound(node.node_count)),
-      node.node_count);
-  return lacks_node && 3 * input.members.size() < 2 * width
+  return input.lacks_node && 3 * input.members.size() < 2 * width
              ? std::min(replay_time / 4, kMaxMassLossDelay)
              : Duration();
 }
@@ -329,7 +326,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
   if (!states.empty()) {
-    plan.max_delay = choose_max_delay(*states.front().state, input, node,
+    plan.max_delay = choose_max_delay(*states.front().state, input,
                                       compute_replayed_share(states.front().replay));
     if (RestorableState* const chosen = choose_state(states, node.tuning)) {
       distribute_replay(*chosen->state, input, node, chosen->replay);
