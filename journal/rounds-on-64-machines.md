@@ -99,3 +99,8 @@ result: 392,211,492,120 positions, 324 depths, 18,223,110,258 goal positions and
 | The event thread still works for 2 to 7 s per wide depth, and up to 13 after the loss. | Unknown | Profile it again; `malloc` is its largest item. Fewer, larger runs would help. |
 
 **Open.** The starvation check takes a busy event thread for a starved process. It did not fire in the third run, but a larger design can trigger it again.
+
+## `gatehouse-slide` again
+
+**The question, written before the test.** The slow member after the loss did not reproduce on one host. Do the [streamed replay](streamed-replay.md), the earlier checkpoints and the
+storage limits bring the run with a destroyed machine from 385 s to 240?
