@@ -30,11 +30,12 @@ near the nodes' total `--memory` with `posix_fadvise`. That drops pages as a cgr
 | `tray-1-1-step`, matrices | 1 × 2 | 514, 64 | 16, over 90 | over 5.6 | 1.7 |
 | The same | 3 × 2 | 252, 64 | 7.9, 56 | 7.0 | 1.7 |
 
-The unfinished runs had counted 68% and 89% of their positions, and their last column is per byte written. The rows of matrices precede the fix below.
+The unfinished runs had counted 68% and 89% of their positions, and their last column is per byte written. All rows precede the first two fixes below.
 
 | miss | limit |
 | --- | --- |
-| Labels | Every step rewrites every live label, at 40 bytes: the disk alone needs about 35 s. A task's admission assumes the largest bucket so far, so mostly one task runs. Untried: admitting by the task's own buckets, and coding a label against its predecessor. |
+| Labels | Every step rewrites every live label, at 40 bytes: the disk alone needs about 35 s. A task's admission assumed the largest bucket so far, so mostly one task ran. It now follows the task's own buckets, which gave 1.3 times the throughput on an overloaded machine; the table precedes that. Untried: coding a label against its predecessor. |
+| Labels at 64 MiB | No batch fits beside the buckets, so candidates spill unmerged. `parking-slide-30g` read 4.4 bytes per byte written in 30 million reads, and was unfinished after 150 s. With 100 MiB it read 2.7. |
 | Matrices at 64 MiB | The plan and the steppers leave almost nothing for runs, so about 30 GB pass the disk in a search of 16 s. |
 | Large matrices | Spilled tables are written once and read at every depth. The first billion positions of `sliding-step-40g` read 43 GB for 13 GB written, with 400 MiB. Untried: storing the neighbor lists that bands share only once. |
 

@@ -79,14 +79,17 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
   return nullptr;
 }
 
-std::shared_ptr<void> StepperPool::admit_task(const std::stop_token& stop_token) {
+std::shared_ptr<void> StepperPool::admit_task(const std::stop_token& stop_token,
+                                              std::uint64_t max_record_bytes) {
   StepperInventory& inventory = *inventory_;
   // The rest is for tables, and for an excess that grows from one depth to the next.
   const std::uint64_t max_bytes = inventory.accountant.get_capacity_bytes() / 3;
   std::unique_lock lock(inventory.mutex);
   std::uint64_t byte_count = 0;
+  max_record_bytes_ = std::max(max_record_bytes_, max_record_bytes);
   const auto has_room = [&] {
     byte_count = max_input_excess_bytes_ + max_scratch_excess_bytes_;
+    if (max_record_bytes > 0) byte_count /= max_record_bytes_ / max_record_bytes;
     return byte_count == 0 || inventory.admitted_excess_bytes == 0 ||
            inventory.admitted_excess_bytes + byte_count <= max_bytes;
   };
@@ -116,7 +119,10 @@ StepOutput StepperPool::run_step(const StepInput& input) {
     puzzle_->catalog.charge_growing_tables(representation);
     const std::scoped_lock lock(inventory_->mutex);
     max_scratch_excess_bytes_ = std::max(max_scratch_excess_bytes_, stepper->get_excess_bytes());
-    inventory_->idle_entries.push_back({this, std::move(stepper), memory_.scratch_bytes});
+    // A task that was admitted with a small excess would otherwise run with this one's.
+    if (max_record_bytes_ == 0 || stepper->get_excess_bytes() * memory_.thread_count <=
+                                      inventory_->accountant.get_capacity_bytes() / 3)
+      inventory_->idle_entries.push_back({this, std::move(stepper), memory_.scratch_bytes});
     --inventory_->running_count;
     return output;
   } catch (...) {

@@ -52,8 +52,10 @@ class StepperPool {
 
   // A task cannot have less than one prefix, so it can need more than the MemoryPlan grants. This
   // blocks while the running tasks leave no room for the greatest excess of this pool so far. The
-  // task runs until the result is destroyed. Throws TaskStoppedError.
-  [[nodiscard]] std::shared_ptr<void> admit_task(const std::stop_token& stop_token);
+  // task runs until the result is destroyed. Throws TaskStoppedError. Unless `max_record_bytes` is
+  // 0, the excess follows the size of the task's largest record.
+  [[nodiscard]] std::shared_ptr<void> admit_task(const std::stop_token& stop_token,
+                                                 std::uint64_t max_record_bytes = 0);
   void record_input_excess(std::uint64_t byte_count);
 
   StepOutput run_step(const StepInput& input);
@@ -82,6 +84,7 @@ class StepperPool {
   std::shared_ptr<const LowerBound> bound_;
   // The inventory's mutex guards these.
   RepresentationCatalog::Pin pin_;  // From the first stepper on.
+  std::uint64_t max_record_bytes_ = 0;
   std::uint64_t max_input_excess_bytes_ = 0;
   std::uint64_t max_scratch_excess_bytes_ = 0;
 };

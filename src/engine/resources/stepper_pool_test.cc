@@ -39,6 +39,17 @@ TEST_F(StepperPoolTest, AdmitsTasksWithAnExcessOnlyWhileThereIsRoom) {
   EXPECT_NO_THROW(admission = pool.admit_task(stop_token));
 }
 
+TEST_F(StepperPoolTest, AdmitsATaskWithSmallRecordsBesideOneWithLargeRecords) {
+  const std::stop_source stop_source;
+  stop_source.request_stop();
+  const std::stop_token stop_token = stop_source.get_token();
+  StepperPool& pool = add_pool();
+  pool.record_input_excess(accountant_.get_capacity_bytes() / 4);
+  const std::shared_ptr<void> admission = pool.admit_task(stop_token, 1000);
+  EXPECT_THROW(std::ignore = pool.admit_task(stop_token, 900), TaskStoppedError);
+  EXPECT_NO_THROW(std::ignore = pool.admit_task(stop_token, 100));
+}
+
 TEST_F(StepperPoolTest, EvictsIdleSteppersBeyondTheMemoryPlan) {
   const PartitionMap partition_map;
   for (int index = 0; index < 5; ++index)

@@ -115,6 +115,18 @@ class StepLoader {
   KeyDigest duplicate_digest_;
 };
 
+// Returns an upper estimate of the largest record of labels, or 0 for another representation.
+std::uint64_t bound_bucket_bytes(const RoundInput& input, const StepTask& task) {
+  if (RepresentationChoice::decode_id(input.representation_id).kind != RepresentationKind::kLabels)
+    return 0;
+  std::uint64_t byte_count = 1;
+  for (const RunRole role : {kPreviousRole, kCandidateRole}) {
+    for (const auto& run : task.runs[role])
+      byte_count = std::max(byte_count, run->get_byte_count());
+  }
+  return byte_count;
+}
+
 void enforce_position_limit(const RoundInput& input, std::uint64_t position_count,
                             std::span<const KeyWord> successor_keys) {
   if (!input.position_limit) return;
@@ -169,8 +181,8 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   const LowerBound* const bound = input.load_bound();
   if (input.step_options.bound_choice && bound == nullptr)
     throw CorruptDataError("this node cannot reproduce the tables of the driver's bound");
-  const std::shared_ptr<void> admission =
-      input.steppers->admit_task(input.context->stopper.get_token());
+  const std::shared_ptr<void> admission = input.steppers->admit_task(
+      input.context->stopper.get_token(), bound_bucket_bytes(input, task));
   StepLoader loader(input, task);
   input.steppers->record_input_excess(loader.get_excess_bytes());
   StepInput& step = loader.get_step();
