@@ -50,14 +50,17 @@ void RoundExchange::watch_senders(std::size_t stage) {
   }
 }
 
-// They are spread out, because adjacent slots often have a high load together.
+// They are spread out, because adjacent slots often have a high load together. A peer that only
+// sends acknowledges nothing.
 void RoundExchange::choose_measured_peers() {
-  const std::size_t count = std::min(node_.tuning.measured_link_count, peers_.size());
-  const std::size_t first_index = std::distance(peers_.begin(), peers_.upper_bound(slot_));
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::size_t offset = (first_index + (index * peers_.size() / count)) % peers_.size();
-    std::next(peers_.begin(), static_cast<std::ptrdiff_t>(offset))->second.is_measured = true;
+  std::vector<Slot> receivers;
+  for (const auto& [slot, peer] : peers_) {
+    if (peer.is_receiver) receivers.push_back(slot);
   }
+  std::ranges::rotate(receivers, std::ranges::upper_bound(receivers, slot_));
+  const std::size_t count = std::min(node_.tuning.measured_link_count, receivers.size());
+  for (std::size_t index = 0; index < count; ++index)
+    peers_.at(receivers[index * receivers.size() / count]).is_measured = true;
 }
 
 void RoundExchange::set_deferred_acknowledgements(bool are_permitted) {
