@@ -68,3 +68,17 @@ Two smaller causes: a link check waited 1.5 s for a peer that refused connection
 **Open.** A search barely advances once a recovery takes most of the interval. With three nodes on one core, about 40% of the time goes to checkpoints and repairs,
 a quarter to the wiped node's tables, and a tenth to the search. `sliding-piece-2g` has 4 s of tables per node, and each node lives for 6 s.
 A search that is killed in its first second starts again: a snapshot would cost every small job a file and a sync, to save less than that second.
+
+## Result
+
+Time over that of the three nodes alone, at b07583ab, in three runs on an otherwise idle 32-core machine. The cases ran side by side on separate cores, and its speed varied by half
+between the runs. The nodes alone took 50, 44 and 35 s for `sliding-piece-2g`. They took 14, 10 and 9 s for `sliding-step-2g`, after most other cases had ended, which overstates its ratios.
+
+| case | goal | `sliding-piece-2g` | `sliding-step-2g` |
+| --- | --: | --- | --- |
+| One of 3 workers replaced every 5 s | 0.9 | 0.95, 0.98, 1.01 | 0.75, 1.03, 0.97 |
+| Every 2 s | 1.1 | 1.15, 1.08, 1.01 | 0.99, 1.36, 1.29 |
+| The rest after the loss of 9 workers at 70% | 0.6 | 0.48, 0.45, 0.45 | |
+| A wipe every 2 s | 3 | | unfinished after 60 s, 4.5, 3.0 |
+
+0.4.1 ran alternately with it, and completed only one of these 18 runs within the timeouts of 25 to 60 s. The figures include the streamed replay, and all other changes since that release.
