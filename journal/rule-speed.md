@@ -61,9 +61,7 @@ Pushed tiles take 1.6, 1.8 and 2.07 times as long as `step` in three runs, the l
 12% of that. It omits a line only if the filter of the previous
 depth has one of its positions, which leaves 3.4 of five successors. Omitting all would need the last move's axis in the key.
 
-The Heart puzzle reaches 1.3 to 1.6 million positions per second, and Runaway 2.3 million, against a target of 5. Probes, the trace and fixed
-costs are under 5%. The scalar generator has over 80%: it tests 13 pieces per position, with unpredictable branches. The target needs
-one key per vector lane.
+Groups reached only 1.3 to 2.3 million positions per second, until they were [bit-sliced](sliced-groups.md).
 
 ## Wrong guesses
 

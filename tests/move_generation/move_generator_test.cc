@@ -92,6 +92,9 @@ std::pair<Key, Key> expand_in_batches(const PositionSpace& space, std::span<cons
   const auto generator = space.create_move_generator();
   Key successors;
   Key goals;
+  generator->set_successor_sink(/*word_limit=*/3000, [&](std::span<KeyWord> words) {
+    successors.insert(successors.end(), words.begin(), words.end());
+  });
   while (!keys.empty()) {
     const std::size_t max_size = generator->get_max_batch_size();
     const std::size_t batch_size = random() % 3 == 0 ? max_size : 1 + (random() % max_size);

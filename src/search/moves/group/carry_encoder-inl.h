@@ -13,7 +13,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "search/moves/group/group_decoder-inl.h"
+#include "search/moves/group/successor_rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -21,26 +21,15 @@ namespace neroli::HWY_NAMESPACE {
 class CarryEncoder {
  public:
   CarryEncoder(const BoardLayout& layout, const GroupTables& tables, const GroupPlan& plan,
-               const GroupDecoder& decoder)
+               GroupDecoder& decoder)
       : layout_(layout),
         tables_(tables),
         plan_(plan),
         decoder_(decoder),
-        has_plain_keys_(
-            layout.key_word_count == 1 &&
-            std::ranges::none_of(tables.classes, &GroupTables::Class::has_sorted_list)) {
-    // An empty result must be followed by padding too.
-    successors_.reserve_words(0);
-  }
+        buffer_(layout.key_word_count, decoder.get_batch()),
+        base_keys_(layout.key_word_count, kMaskKeyCount) {}
 
-  // `sink` must outlive the batch.
-  void start_batch(std::size_t word_limit, const MoveGenerator::SuccessorSink& sink) {
-    successors_.clear();
-    word_limit_ = word_limit;
-    sink_ = &sink;
-  }
-
-  [[nodiscard]] std::span<KeyWord> get_successors() const { return successors_.get_words(); }
+  SuccessorRowBuffer& get_buffer() { return buffer_; }
 
   // Both arrays are by stop of the group's graph. A key is in at most one of `starts`. It gets a
   // successor for each other stop of `reached` that has it.
@@ -53,7 +42,7 @@ class CarryEncoder {
     KeyMask moved = create_empty_mask();
     for (std::size_t stop = 0; stop < graph.stop_count; ++stop) moved = moved | get_moves(stop);
     if (moved.is_empty()) return;
-    member_classes_.resize(std::max(member_classes_.size(), group.members.size()));
+    member_columns_.resize(std::max(member_columns_.size(), group.members.size()));
     for (std::size_t stop = 0; stop < graph.stop_count; ++stop) {
       const std::span indices = list_mask_keys(load_mask(starts[stop]) & moved, indices_);
       if (!indices.empty()) remove_group(group, class_index, graph.anchors[stop], indices);
@@ -65,91 +54,95 @@ class CarryEncoder {
   }
 
  private:
+  // By key of the batch.
+  struct MemberColumns {
+    std::array<std::uint16_t, kMaskKeyCount> class_indices{};  // Not for the carrier.
+    std::array<std::uint16_t, kMaskKeyCount> start_ranks{};
+  };
+
   [[nodiscard]] const GroupTables::Anchor& get_anchor(std::size_t class_index, int anchor) const {
     return tables_.classes[class_index].anchors[anchor];
+  }
+
+  // Returns the classes that the member can have.
+  [[nodiscard]] std::span<const std::size_t> get_classes(const GroupPlan::Group& group,
+                                                         std::size_t member,
+                                                         const std::size_t& carrier_class) const {
+    if (member == 0) return {&carrier_class, 1};
+    return plan_.kinds[group.member_kinds[member]].class_indices;
   }
 
   // Records the members of the group in the keys `indices`, whose carrier is on `anchor`.
   HWY_INLINE void remove_group(const GroupPlan::Group& group, std::size_t carrier_class,
                                CellIndex anchor, std::span<const KeyWord> indices) {
-    const KeyWord* const keys = decoder_.get_batch().get_key_column(0);
-    const KeyWord carrier_bits = get_anchor(carrier_class, anchor).key_bits;
-    for (const std::size_t index : indices) {
-      base_keys_[index] = keys[index] ^ carrier_bits;
-      start_anchors_[index] = anchor;
+    const ColumnView base_keys = base_keys_.get_view();
+    for (std::size_t word = 0; word < layout_.key_word_count; ++word) {
+      const KeyWord* const keys = decoder_.get_batch().get_key_column(word);
+      for (const std::size_t index : indices) base_keys.get_column(word)[index] = keys[index];
     }
-    for (std::size_t member = 1; member < group.members.size(); ++member) {
-      const auto [first_class, offset] = group.members[member];
-      const std::size_t rank = get_anchor(first_class, anchor + offset).rank;
-      const std::span other_classes =
-          std::span(plan_.kinds[group.member_kinds[member]].class_indices).subspan(1);
-      for (const std::size_t index : indices) {
-        std::size_t class_index = first_class;
-        for (const std::size_t other_class : other_classes) {
-          const bool is_there = decoder_.get_class_mask(other_class, rank).has_key(index);
-          class_index += (other_class - first_class) * static_cast<std::size_t>(is_there);
+    for (std::size_t member = 0; member < group.members.size(); ++member) {
+      const std::span classes = get_classes(group, member, carrier_class);
+      const int member_anchor = anchor + group.members[member].offset;
+      const GroupTables::Anchor first_start = get_anchor(classes.front(), member_anchor);
+      MemberColumns& columns = member_columns_[member];
+      if (classes.size() == 1) {
+        const bool has_sorted_list = tables_.classes[classes.front()].has_sorted_list;
+        KeyWord* const words = base_keys.get_column(first_start.word_index);
+        for (const std::size_t index : indices) {
+          if (has_sorted_list) {
+            columns.start_ranks[index] = first_start.rank;
+          } else {
+            words[index] ^= first_start.key_bits;
+          }
         }
-        member_classes_[member][index] = static_cast<std::uint16_t>(class_index);
-        base_keys_[index] ^= get_anchor(class_index, anchor + offset).key_bits;
+        continue;
+      }
+      for (const std::size_t index : indices) {
+        std::size_t class_index = 0;
+        for (const std::size_t candidate : classes) {
+          const bool is_there = decoder_.get_class_mask(candidate, first_start.rank).has_key(index);
+          class_index += candidate * static_cast<std::size_t>(is_there);
+        }
+        columns.class_indices[index] = static_cast<std::uint16_t>(class_index);
+        columns.start_ranks[index] = first_start.rank;
+        const GroupTables::Anchor& start = get_anchor(class_index, member_anchor);
+        base_keys.get_column(start.word_index)[index] ^= start.key_bits;
       }
     }
   }
 
   HWY_INLINE void append_successors(const GroupPlan::Group& group, std::size_t carrier_class,
                                     CellIndex anchor, std::span<const KeyWord> indices) {
-    if (successors_.get_size() >= word_limit_) [[unlikely]] {
-      (*sink_)(successors_.get_words());
-      successors_.clear();
-    }
-    const std::size_t word_count = layout_.key_word_count;
-    KeyWord* const keys = successors_.reserve_words(indices.size() * word_count);
-    successors_.commit_words(indices.size() * word_count);
-    if (!has_plain_keys_) {
-      for (std::size_t row = 0; row < indices.size(); ++row)
-        write_key(group, carrier_class, anchor, indices[row],
-                  {keys + (row * word_count), word_count});
-      return;
-    }
-    const KeyWord carrier_bits = get_anchor(carrier_class, anchor).key_bits;
-    for (std::size_t row = 0; row < indices.size(); ++row)
-      keys[row] = base_keys_[indices[row]] ^ carrier_bits;
-    for (std::size_t member = 1; member < group.members.size(); ++member) {
-      const int member_anchor = anchor + group.members[member].offset;
-      for (std::size_t row = 0; row < indices.size(); ++row)
-        keys[row] ^= get_anchor(member_classes_[member][indices[row]], member_anchor).key_bits;
-    }
-  }
-
-  HWY_INLINE void write_key(const GroupPlan::Group& group, std::size_t carrier_class,
-                            CellIndex anchor, std::size_t index, std::span<KeyWord> key) const {
-    for (std::size_t word = 0; word < key.size(); ++word)
-      key[word] = decoder_.get_batch().get_key_column(word)[index];
+    const SuccessorRows rows = buffer_.copy_keys(base_keys_.get_view(), indices);
     for (std::size_t member = 0; member < group.members.size(); ++member) {
-      const std::size_t class_index = member == 0 ? carrier_class : member_classes_[member][index];
-      const int offset = group.members[member].offset;
-      const GroupTables::Anchor& start = get_anchor(class_index, start_anchors_[index] + offset);
-      const GroupTables::Anchor& end = get_anchor(class_index, anchor + offset);
-      key[start.word_index] ^= start.key_bits;
-      key[end.word_index] ^= end.key_bits;
-      if (tables_.classes[class_index].has_sorted_list)
-        replace_rank(layout_.classes[class_index].rank_fields, start.rank, end.rank, key);
-    }
-    if (key.size() > 1) layout_.prefix_hash.toggle_hash(key);
-  }
-
-  // Replaces one `old_rank` of the ascending list in `fields`. Ranks may repeat.
-  static void replace_rank(std::span<const KeyField> fields, KeyWord old_rank, KeyWord new_rank,
-                           std::span<KeyWord> key) {
-    KeyWord lower_rank = 0;  // Of the list without old_rank: the element before `rank`.
-    for (std::size_t index = 0; index < fields.size(); ++index) {
-      const KeyField& field = fields[index];
-      const KeyWord value = field.read_value(key);
-      const KeyWord next_value =
-          index + 1 < fields.size() ? fields[index + 1].read_value(key) : ~KeyWord{0};
-      const KeyWord rank = value < old_rank ? value : next_value;
-      key[field.word_index] ^= (value ^ std::max(lower_rank, std::min(new_rank, rank)))
-                               << field.shift;
-      lower_rank = rank;
+      const std::span classes = get_classes(group, member, carrier_class);
+      const int member_anchor = anchor + group.members[member].offset;
+      const MemberColumns& columns = member_columns_[member];
+      if (classes.size() == 1) {
+        const GroupTables::Anchor end = get_anchor(classes.front(), member_anchor);
+        KeyWord* const words = rows.columns.get_column(end.word_index);
+        visit_vectors<1>(rows.count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+          store_words(load_words(words + row) ^ broadcast_word(end.key_bits), words + row);
+        });
+      } else {
+        for (std::size_t row = 0; row < rows.count; ++row) {
+          const GroupTables::Anchor& end =
+              get_anchor(columns.class_indices[indices[row]], member_anchor);
+          rows.columns.get_column(end.word_index)[row] ^= end.key_bits;
+        }
+      }
+      for (const std::size_t class_index : classes) {
+        if (!tables_.classes[class_index].has_sorted_list) continue;
+        for (std::size_t row = 0; row < rows.count; ++row) {
+          const bool is_member =
+              classes.size() == 1 || columns.class_indices[indices[row]] == class_index;
+          old_ranks_[row] = is_member ? columns.start_ranks[indices[row]] : SuccessorRows::kNoRank;
+        }
+        rows.replace_ranks(
+            layout_.classes[class_index].rank_fields,
+            [&](std::size_t row) NEROLI_INLINE_LAMBDA { return load_words(&old_ranks_[row]); },
+            get_anchor(class_index, member_anchor).rank);
+      }
     }
   }
 
@@ -157,17 +150,14 @@ class CarryEncoder {
   const GroupTables& tables_;
   const GroupPlan& plan_;
   const GroupDecoder& decoder_;
-  bool has_plain_keys_;  // One word, without a sorted list.
+  SuccessorRowBuffer buffer_;
 
-  // By key of the batch, for the current group.
-  std::array<KeyWord, kMaskKeyCount> base_keys_{};  // Without the group. Only for plain keys.
-  std::array<CellIndex, kMaskKeyCount> start_anchors_{};
-  std::vector<std::array<std::uint16_t, kMaskKeyCount>> member_classes_;  // By carried member.
+  // These two are for the current group.
+  ColumnArray base_keys_;  // The keys without it, except in sorted lists.
+  std::vector<MemberColumns> member_columns_;
 
   KeyIndexArray indices_{};
-  KeyBuffer successors_;
-  std::size_t word_limit_ = SIZE_MAX;
-  const MoveGenerator::SuccessorSink* sink_ = nullptr;
+  std::array<KeyWord, kMaskKeyCount> old_ranks_{};
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -39,7 +39,7 @@ class CarryExpander {
     is_open_.resize(node_count);
   }
 
-  static constexpr std::size_t kMinKeyCount = 32;
+  static constexpr std::size_t kMinKeyCount = SuccessorRowBuffer::kFlushRowCount;
 
   // Decodes `keys`, unless it returns false because the group generator is probably faster.
   bool try_decode_batch(std::span<const KeyWord> keys) {
@@ -65,12 +65,12 @@ class CarryExpander {
 
   MoveGenerator::Expansion expand_batch(std::size_t word_limit,
                                         const MoveGenerator::SuccessorSink& sink) {
-    encoder_.start_batch(word_limit, sink);
+    encoder_.get_buffer().start_batch(word_limit, sink);
     for (const GroupPlan::Group* group : present_groups_) {
       for (const std::size_t class_index : plan_.kinds[group->member_kinds.front()].class_indices)
         add_class_moves(*group, class_index);
     }
-    return {encoder_.get_successors(), decoder_.find_goal_keys()};
+    return {encoder_.get_buffer().finish_batch(), decoder_.find_goal_keys()};
   }
 
  private:

@@ -24,7 +24,8 @@ namespace neroli::HWY_NAMESPACE {
 // Has the padding that list_mask_keys needs.
 using KeyIndexArray = std::array<KeyWord, kMaskKeyCount + kWordLaneCount>;
 
-// Returns the indices of the keys of `mask` in any order, as a part of `indices`.
+// Returns the indices of the keys of `mask` in any order, as a part of `indices`. A vector of zeros
+// follows them.
 HWY_INLINE std::span<const KeyWord> list_mask_keys(KeyMask mask, KeyIndexArray& indices) {
   KeyWord* end = indices.data();
   const WordVector one = broadcast_word(1);
@@ -39,6 +40,7 @@ HWY_INLINE std::span<const KeyWord> list_mask_keys(KeyMask mask, KeyIndexArray& 
       mask.vectors[index] = bits & (bits - one);
     }
   }
+  store_words(broadcast_word(0), end);
   return {indices.data(), end};
 }
 

@@ -192,8 +192,8 @@ class GroupPlanner {
 }  // namespace
 
 const GroupPlan* LazyGroupPlan::get_plan() const {
-  if (tables_.is_push && (layout_.piece_count > GroupPlan::kMaxPushedPieceCount ||
-                          layout_.key_word_count > KeyBatch::kMaxJoinedWordCount))
+  if (layout_.key_word_count > KeyBatch::kMaxJoinedWordCount ||
+      (tables_.is_push && layout_.piece_count > GroupPlan::kMaxPushedPieceCount))
     return nullptr;
   std::call_once(once_flag_, [&] { plan_ = GroupPlanner(tables_).build_plan(); });
   return plan_ ? &*plan_ : nullptr;

@@ -64,7 +64,7 @@ class LazyGroupPlan {
   LazyGroupPlan(const BoardLayout& layout, const GroupTables& tables)
       : layout_(layout), tables_(tables) {}
 
-  // Returns null if the puzzle has too many placements, groups or pushed pieces.
+  // Returns null if the puzzle has too many key words, placements, groups or pushed pieces.
   [[nodiscard]] const GroupPlan* get_plan() const;
 
  private:

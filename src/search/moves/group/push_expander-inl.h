@@ -22,7 +22,7 @@ namespace neroli::HWY_NAMESPACE {
 
 class PushExpander {
  public:
-  static constexpr std::size_t kMinKeyCount = PushEncoder::kFlushRowCount;
+  static constexpr std::size_t kMinKeyCount = 128;
 
   PushExpander(const BoardLayout& layout, const GroupTables& tables, const GroupPlan& plan)
       : decoder_(layout, tables, plan),
@@ -49,7 +49,7 @@ class PushExpander {
     // If so few keys share a group, the next batches are probably as diverse.
     constexpr std::size_t kMinMovesPerGroup = 2;
     constexpr std::size_t kSkippedBatchCount = 15;
-    encoder_.start_batch(word_limit, sink);
+    encoder_.get_buffer().start_batch(word_limit, sink);
     group_count_ = move_count_ = 0;
     std::ranges::fill(member_bits_, 0);
     for (const Direction direction : kStepDirections) {
@@ -58,9 +58,8 @@ class PushExpander {
       for (const std::uint16_t placement : movable_placements_)
         add_member(placement, 0, 0, 0, load_mask(movable_masks_[placement]));
     }
-    encoder_.flush_rows();
     if (move_count_ < kMinMovesPerGroup * group_count_) skipped_batch_count_ = kSkippedBatchCount;
-    return {decoder_.get_batch().get_expansion().successors, decoder_.find_goal_keys()};
+    return {encoder_.get_buffer().finish_batch(), decoder_.find_goal_keys()};
   }
 
  private:
