@@ -86,3 +86,17 @@ Only its depths 0 to 50 and its solution are confirmed.
   million positions of `stairwell-piece` take 42 CPU seconds, two thirds of it for tables.
 - **Untried:** keeping a strip's maps for all its bands, which would divide that building time by up to the ratio of
   the lines in the first table; and neighbor lists per sub-node, which need a second lookup per line in the kernel.
+
+## A second look at thin designs
+
+Shares of the profile of `sliding-piece-2g`, from one pair of simultaneous runs on a saturated machine. Their totals differed by more than
+the changes, as did the functions that did not change. Together the gain is about 1.5%, so the design stays near 0.85 of the time of 0.4.0.
+
+| change | share before | after |
+| --- | --: | --: |
+| The conversion walks the paths of 32 keys together, and prefetches their nodes | 2.5% | 1.5% |
+| Prefetching a matrix's first windows before its completion, and the others in `pick_lines` | 7.9% | 7.3% |
+| Scalar headers for products of up to 24 lines, whose vector loop waits for their stores; not kept | 18.4% | 18.7% |
+
+The target of 0.67 needs a fifth of the time. Building tables has 12%, and the rest of the conversion 3%, so it is out of reach even if both
+were free. In `apply_products`, no instruction has over 7% of the samples. It needs fewer lines per position, not a faster loop.

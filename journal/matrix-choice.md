@@ -133,3 +133,18 @@ In a replay of the workloads' histograms, only those two workloads convert at an
 
 Climb 15 is now as fast as in 0.4.0, but no faster. With positions, its profile is flat: 13% in the duplicate filter, 10% in the
 search for known keys, and no other function above 7%.
+
+## Why `untuned-sliding-8x11` keeps positions
+
+Its keys have two words, so a position costs 67 ns, where the rules assume 37. It takes 12.7 s with positions and 8.5 s with matrices, in
+one run each. Weighting the forecast by the measured cost of a position, 1.8, would be the obvious remedy. A replay shows that it fails:
+
+| millions of positions at the choice | 4 | 8 | 17 | 34 | 68 |
+| --- | --: | --: | --: | --: | --: |
+| Forecast of the rest | 21 | 23 | 30 | 33 | 64 |
+| The same times 1.8, minus the conversion's cost | 30 | 31 | 38 | 38 | 75 |
+| True rest | 185 | 181 | 172 | 155 | 121 |
+
+Even a dense plan requires 50, so the search would convert at 68 million, and take about 1.35 times the best time. The fault is the forecast, which
+is up to nine times too low for a search of 330 depths. A lower threshold would be one more fitted constant. It needs an estimate of the
+share of the placements that are reachable, which nothing measures yet. The rule is unchanged.

@@ -32,6 +32,8 @@ struct LineWindow {
   std::uint16_t target_bits = 0;
 };
 static_assert(sizeof(LineWindow) == 8 && kMaxMatrixLineCount <= 1 << 15);
+// The distance at which a loop over windows prefetches.
+inline constexpr std::uint32_t kPrefetchedWindowCount = 96;
 
 // Fills lane_count words of a line of another matrix, from one or two vectors of a source line. Its
 // layers follow it. A layer copies at most one bit field into each target word. It is a word with a

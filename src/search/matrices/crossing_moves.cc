@@ -135,6 +135,7 @@ HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
     windows = windows.subspan(pass.size());
     std::size_t active_count = 0;
     for (const LineWindow& window : pass) {
+      __builtin_prefetch(&window + kPrefetchedWindowCount);
       product += window.starts_product;
       const std::uint32_t lane_bits = select_window_lines(window, line_bits);
       active_windows[active_count] = {lane_bits, product, &window};

@@ -166,19 +166,52 @@ std::uint32_t MatrixPlan::find_strip(const MatrixBlock& block, Side side, std::u
 }
 
 MatrixBit MatrixPlan::encode_position(const Position& position) const {
-  const Word word = board.encode_word(position);
-  const auto suffix_items = std::span(word).subspan(cut_level);
-  WordGraph::Suffix suffix;
-  for (const ItemIndex item : suffix_items) {
-    suffix.counts += board.get_item(item).count_unit;
-    suffix.cells |= board.get_item(item).cells;
+  return encode_positions({&position, 1}).front();
+}
+
+// Each step of a path misses the cache twice, so all paths take their steps together.
+std::vector<MatrixBit> MatrixPlan::encode_positions(std::span<const Position> positions) const {
+  struct Walk {
+    Word word;
+    WordGraph::Suffix suffix;
+    WordGraph::NodeIndex node = 0;
+    std::array<WordGraph::Cursor, 2> lines;
+  };
+  std::vector<Walk> walks(positions.size());
+  for (std::size_t index = 0; index < walks.size(); ++index) {
+    Walk& walk = walks[index];
+    walk.word = board.encode_word(positions[index]);
+    for (const ItemIndex item : std::span(walk.word).subspan(cut_level)) {
+      walk.suffix.counts += board.get_item(item).count_unit;
+      walk.suffix.cells |= board.get_item(item).cells;
+    }
   }
-  const MatrixBlock& block = get_node_block(graph.find_node(suffix));
-  std::array<WordGraph::Cursor, 2> lines{{{block.node}, {block.node}}};
-  auto& [row, column] = lines;
-  for (const ItemIndex item : std::views::reverse(std::span(word).first(cut_level)))
-    row = graph.follow_item(row, kPrefixSide, item);
-  for (const ItemIndex item : suffix_items) column = graph.follow_item(column, kSuffixSide, item);
+  for (Walk& walk : walks) {
+    walk.node = graph.find_node(walk.suffix);
+    walk.lines.fill({walk.node});
+  }
+  const std::size_t word_length = graph.get_levels().size() - 1;
+  for (const Side side : kSides) {
+    const std::size_t length = side == kPrefixSide ? cut_level : word_length - cut_level;
+    for (std::size_t step = 0; step < length; ++step) {
+      const std::size_t index = side == kPrefixSide ? cut_level - 1 - step : cut_level + step;
+      for (const Walk& walk : walks)
+        __builtin_prefetch(graph.list_edges(walk.lines[side].node, side).data());
+      for (Walk& walk : walks) {
+        walk.lines[side] = graph.follow_item(walk.lines[side], side, walk.word[index]);
+        __builtin_prefetch(&graph.get_node(walk.lines[side].node));
+      }
+    }
+  }
+  std::vector<MatrixBit> bits;
+  bits.reserve(walks.size());
+  for (const Walk& walk : walks) bits.push_back(find_bit(get_node_block(walk.node), walk.lines));
+  return bits;
+}
+
+MatrixBit MatrixPlan::find_bit(const MatrixBlock& block,
+                               const std::array<WordGraph::Cursor, 2>& lines) const {
+  const auto& [row, column] = lines;
   std::array<std::uint32_t, 2> strip_indices{};
   std::array<std::uint32_t, 2> ranks{};
   MatrixBand band;

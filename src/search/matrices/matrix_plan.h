@@ -72,6 +72,8 @@ struct MatrixPlan {
                                          std::uint32_t rank) const;
   // Precondition: `position` is reachable.
   [[nodiscard]] MatrixBit encode_position(const Position& position) const;
+  // The same, and faster for a few dozen positions.
+  [[nodiscard]] std::vector<MatrixBit> encode_positions(std::span<const Position> positions) const;
   // Throws CorruptDataError if `bit` is no position.
   [[nodiscard]] Position decode_position(MatrixBit bit) const;
 
@@ -100,6 +102,8 @@ struct MatrixPlan {
   }
 
  private:
+  [[nodiscard]] MatrixBit find_bit(const MatrixBlock& block,
+                                   const std::array<WordGraph::Cursor, 2>& lines) const;
   [[nodiscard]] std::span<const ByParity> list_boundaries(const MatrixBlock& block,
                                                           Side side) const {
     return std::span(boundaries)

@@ -163,12 +163,16 @@ class MatrixRepresentation final : public Representation {
 
   // Returns the keys in ascending order of their bits.
   [[nodiscard]] std::vector<LocatedKey> locate_keys(std::span<const KeyWord> keys) const {
+    constexpr std::size_t kBatchSize = 32;
     const std::size_t word_count = space_->get_key_word_count();
     std::vector<LocatedKey> located_keys;
     located_keys.reserve(keys.size() / word_count);
-    for (std::uint32_t offset = 0; offset < keys.size(); offset += word_count) {
-      located_keys.push_back(
-          {plan_->encode_position(space_->decode_key(keys.subspan(offset, word_count))), offset});
+    std::vector<Position> positions;
+    for (std::size_t offset = 0; offset < keys.size(); positions.clear()) {
+      for (; offset < keys.size() && positions.size() < kBatchSize; offset += word_count)
+        positions.push_back(space_->decode_key(keys.subspan(offset, word_count)));
+      for (const MatrixBit bit : plan_->encode_positions(positions))
+        located_keys.push_back({bit, static_cast<std::uint32_t>(located_keys.size() * word_count)});
     }
     std::ranges::sort(located_keys, {}, &LocatedKey::bit);
     return located_keys;

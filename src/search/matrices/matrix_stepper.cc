@@ -259,6 +259,18 @@ class MatrixStepper final : public DepthStepper {
     }
   }
 
+  // send_crossings reads all windows, however thin the depth is, and prefetches those after these.
+  static void prefetch_windows(const MatrixVisit& visit) {
+    for (const Side side : kSides) {
+      const ProductSet& set = get_product_set(visit, side);
+      const std::uint32_t parity = get_side_parity(visit.matrix, side);
+      const auto* const windows = visit.tables->get_array<LineWindow>(set.windows[parity]);
+      for (std::size_t index = 0;
+           index < std::min(set.window_counts[parity], kPrefetchedWindowCount); index += 8)
+        __builtin_prefetch(windows + index, 0, 2);
+    }
+  }
+
   void visit_band(const Band& band, Task& task) {
     distribute_records(band, task);
     MatrixIndex matrix = band.index * kMatricesPerBand;
@@ -274,6 +286,7 @@ class MatrixStepper final : public DepthStepper {
       visit.layout = band.tables->layout;
       visit.move_parity = plan_.move_parity;
       visit.owners = band_owners_;
+      prefetch_windows(visit);
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
       record_positions(visit, completed, task);
