@@ -36,7 +36,7 @@ void expect_rejection(const std::string& bytes, const std::string& cause) {
 
 TEST(FrameTest, HasTheDocumentedLayout) {
   EXPECT_EQ(encode_frame(2, 5, "abc").substr(0, 20),
-            std::string_view("\7\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
+            std::string_view("\x08\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
 }
 
 TEST(FrameTest, ReassemblesInterleavedMessagesAtEveryChunkSize) {

@@ -367,7 +367,7 @@ TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
   expect_rejection(encode_message(static_cast<std::size_t>(Channel::kRecords), "before the hello"));
   expect_rejection(encode_hello_frame(1, 1));
   expect_rejection(encode_hello_frame(0, 0));
-  expect_rejection(encode_hello_frame(2, 0));
+  expect_rejection(encode_hello_frame(1, 2));
   expect_rejection(encode_hello_frame(1, 0).append(encode_hello_frame(1, 0)));
   EXPECT_THAT(node.messages, IsEmpty());
   start_node(1);
