@@ -65,3 +65,13 @@ Positions at the limit 41, on a 4×5 board with 19 tiles:
 
 With `--method bounded`, tables included: Korf's 1, 9, 17, 82 and 88 in 0.11, 0.08, 0.36, 0.40 and 0.56 s.
 With `auto`, under a load of 122 on the 32 threads: 0.2 to 1.5 s, and the 24-puzzles 38 and 25 in 21 s each, or 43 and 59 CPU seconds.
+
+## The rules of the tables
+
+- Groups have neighboring goal cells, and as many pieces as the level's table holds. The bound is the greatest sum of two or three partitions.
+- With one empty cell, a pattern also keeps the connected region that contains it. With more, a move has at most one step per empty cell.
+- Groups of single cells share a table if a reflection or rotation of the board maps one's goal to the other's.
+- Up to four goals have their own tables, and the least bound counts. With more, each group goes to its nearest goal.
+
+A table has one row per *node*, the occupied anchors and the region, and one entry per *arrangement*, the order of the classes on those
+anchors. A move permutes a row in a way that depends only on the edge, so the search that fills the table stays in the first-level cache.

@@ -44,3 +44,9 @@ not admissible, and keeping those classes exactly is a different abstraction, so
 **Wrong guess:** that the single cells are the leak. Dominoes replace them almost freely. The bound is weak because the anonymous cells are tiled anew for each move, with any number of
 small pieces, and a gain needs both kinds of them limited. A table cannot keep those: the four single cells alone multiply it by 400,000.
 Not tried: a search from each query in which a cell's piece becomes fixed when it first moves.
+
+## The layout of a table
+
+A table has one row per set of empty cells, and one column per placement of the kept pieces. An anonymous move is the same in all
+columns that leave it room, so the search makes it for 64 columns per word. A kept piece that leaves through a gate makes more cells
+empty. Unless the rows for that are few, such a placement gets the distance that the kept pieces need by themselves.

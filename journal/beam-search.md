@@ -47,3 +47,9 @@ In the engine, 120 s of `--method bounded` then gave the interval 21 to 44 inste
 - Climb Pro 24 has 312 moves at width 65,536, against the known 227 and the prototype's 290 at width 30,000.
 
 Tiles get no penalty, because each position has its own feature. Width 1,000 finds 65 to 67 moves on Korf 88, whose optimum is 65.
+
+## The penalty
+
+The beam search adds a penalty for each doubling of the kept positions that have the same placement of the goal's
+pieces, or of those and the largest others. Otherwise rearrangements of the small pieces would fill the beam. If the start's bound
+is under 16, the bounds weigh less than the penalties.

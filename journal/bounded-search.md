@@ -87,3 +87,32 @@ Single runs on four threads of a loaded machine.
 
 **Wrong guesses:** that the logistic forecast recognizes a hopeless search; Transeuropa stayed exhaustive with it. That a search may always cost 6 times the last; one
 of a 24-puzzle grew by more and was ended late, which took 62 CPU s instead of 41.
+
+## The rules of the planner
+
+Between two searches, the driver plans the next one in a `PLAN` round, and reports it to the members. It measures work
+in positions of an exhaustive search.
+
+| choice | rule |
+| --- | --- |
+| level | The highest whose tables cost no more than `initial_table_work` (or a quarter of a shorter exhaustive search), the bounded searches so far less the current tables, and a third of the next. If the next has the limit of the best known solution, only that third counts. They may take half of the smallest member's memory for searches. |
+| limit | The lower bound, or more if the last two searches grew by less than 3 times. It never exceeds the best known solution. Tables that depend on the limit raise it by 1, and can refute it without a search. If they outgrow their level, level 0 takes over until it has earned the next. |
+| early end | A search that has cost as much as the next level, and twice its forecast, ends, and is repeated with that level. |
+| beam search | It gets 1/16 of the level's allowance, whenever that doubles its width. Its result is `best_known_solution`. |
+
+A round that builds tables has one task per compute thread. The first runs the construction, and the others run its parts.
+If a failure ends the attempt, the node keeps the completed steps in a `ConstructionLog`, and the next attempt continues from them.
+
+`auto` starts with the exhaustive search. From `min_probe_work` keys on, and each time that they double, the driver
+**probes** beside a step: it builds tables for 1/8 of the work up to that step's end, and runs a beam search for 1/16. On more than a few threads, or
+several members, both shrink so that they take the same share of the time. They get a quarter of the memory for searches, or up to 32 MiB of it.
+
+A search with limit L has about as many positions as a blind one to depth L − h, where h is the start's bound. If the
+positions up to depth d grow like d^p, and the beam's solution has U moves, the predicted gain is (U / (U − h))^p. The
+job changes its method at a gain of 64, times the positions for which one key of its representation stands.
+
+Tables that depend on the limit change it at the first limit that they cannot refute. That is a *trial*, whose budget grows with the depths that the exhaustive search
+has yet to expand. A trial that exceeds it is repeated once the exhaustive search, which starts again, has cost 8 times as much.
+
+A search is *infeasible* if it is expected to take over 14 CPU hours. If, after about 10 CPU seconds, the exhaustive one to depth U is, the tables get 1/4 of the work, and a gain of 32
+suffices, at the depth that 1.4 CPU hours would reach.

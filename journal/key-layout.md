@@ -95,3 +95,32 @@ handles last emit few successors, however mobile they are. It matters that they 
 
 Not tried: a Lehmer code for tiles. It would make their low bits dense, but a move would change every
 later field.
+
+## Details of the final layout
+
+The prefix hash ignores the lowest 24 bits, or as many last classes as have at most 2^24 arrangements. The other
+bits form segments of 32. The lowest segment changes 12 bits of the prefix, and each higher one up to 5 more, so a move of a mobile
+piece stays near its parent in a key of any width.
+
+### Anchors
+
+The board encodings spend no bits on an anchor that a piece provably cannot reach. Two analyses give supersets of the reachable ones:
+
+| file in `src/search/moves` | excludes a step if | used |
+| --- | --- | --- |
+| `reachable_anchors.cc` | another piece blocks it from all of its own anchors | by default |
+| `pair_reachability.cc` | two of the facts that it needs, such as "this cell is empty", never hold together | if the key then has fewer words |
+
+Identical pieces that cannot reach each other's anchors, such as axis-locked ones in different lanes, are in different
+*regions*. If the key then has fewer words, each region is a class of its own, with shorter ranks.
+
+The labels of bit planes come from a recursive bisection of the anchors along the narrowest cuts. On the 2×7
+tile puzzle, the top plane has 11.6 bits of entropy and changes in 2 moves of 19. The three top fields of a
+rank list have 11.1 bits and change in 3 moves of 13.
+
+The bit-sliced encoding differs from the board encoding in these ways:
+
+- Each region is a class, and there are no bit planes.
+- A bitmap has a bit for every anchor, covered or not. So a move changes no bitmap of another class.
+- In a key of two words, the top word has the fields just before the last 26 bits, and the fields of the least
+  mobile classes follow it. The prefix hash then covers pieces that rarely move.

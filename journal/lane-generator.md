@@ -39,3 +39,15 @@ on a busy machine, in seconds:
 | `parking-deep` | 0.083 | 0.039 |
 
 It loses on `parking-deep`, whose lane key has two words and whose board key has one.
+
+## Details of the encoding and of goals
+
+In a key, rows precede columns. A car that
+is gridlocked, or can never pass some cell, has fewer placements and takes fewer bits. A group's
+tables have 16 bytes each, so one byte shuffle looks up a whole vector of positions: which cells the
+group covers, and which of its moves enter each cell. A group that is constant in a batch is decoded once.
+
+### Goals
+
+More than four goals form a trie of their conditions (`goal_tree.h`). A batch tests each distinct condition at most once, with one
+result bit per key, and skips a subtree as soon as no key is left.

@@ -91,3 +91,14 @@ The estimate is now divided by the square of (cars × moves of the start / 600),
 
 Three seeded faults each failed within the first 31 lots: no subtraction for newly counted landmarks, a pair counted together with its steps, and the landmarks of only one way out.
 A fourth, identical cars sorted by cell instead of by lane, passed, and now has its own test.
+
+## The algorithm
+
+For each limit from 0:
+
+1. Apply the cuts of the earlier limits, a few at a time. Each graph is a split of the one before it, so it needs no hashing.
+2. An empty graph refutes the limit.
+3. Otherwise replay 64 of its shortest solutions on the lot. A collision, an uncounted step or an unmet goal suggests cuts. Apply the suggestion that leaves the smallest graph, and return to 2.
+4. A replay without a flaw proves the limit optimal. The search of the lot then keeps only the positions of the graph.
+
+An abstract goal also costs one move per *landmark* without a cut: a car, or under `step` a step, that must have moved before the cars with cuts could reach their intervals.

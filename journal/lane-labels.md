@@ -89,3 +89,12 @@ positions. `parking-deep` (2.5) is rejected after 8 samples.
   on two threads in 49 MiB.
 - **A record's bound exceeds its true greatest depth,** so a search would run past its last depth, where
   the engine selects the hardest start. A bucket without a position of the step's depth retires at once.
+
+## Column states and bucket sizes
+
+Each process numbers the column states as it finds them. A payload defines the numbers that it uses
+(`label_codec.h`), so it means the same on every node and after a restart. When its tables reach two thirds of
+a [limit](../docs/lane-labels.md#choice-and-limits), a process therefore starts new ones between two buckets, and computes their entries again.
+
+A bucket's
+bits are 43% of those that vary during the walk, and one more per halving of the memory below 512 MiB.

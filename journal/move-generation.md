@@ -301,3 +301,33 @@ build/search_benchmark --all-moves workloads/untuned-sliding-*.toml  # "successo
 **The 10×10 design is at the limit of 3, and its slowest run is above it.** The same comparison at 19149ed gave 2.8. Half of its
 time is the depth step on two-word keys, and half is the generator on incoherent batches. A design with both of those and fewer
 legal moves would probably miss the limit. The sparse 32×32 design gained nothing.
+
+## The passes of the generators
+
+From 65 to 128 cells, the bit-sliced encoding is used if it has fewer words, or under `step` and `slide` equally many and at
+most two. The cell count is that of the smallest rectangle around the cells that a piece can cover. The vector
+code is written once with Highway and chosen at run time: AVX-512 with or without the Ice Lake
+extensions, AVX2, SSE4, SSSE3 or scalar. On a board with one empty cell, every move is a single step, so both board
+generators use the code of the `step` metric.
+
+The generator decodes a batch into one bitboard per class. Its first classes are usually *constant*:
+equal in all keys of the batch, and decoded once. Then it makes these passes over arrays for each class,
+and compacts the rows in between so that every vector lane has work:
+
+| pass | file in `src/search` |
+| --- | --- |
+| Find the legal steps, and keep one row per position that has any. | `board_steps-inl.h` |
+| Expand to one row per move. Single steps under `step` and `slide` are enumerated as edges between anchors. For the other moves, it keeps one row per piece and advances its flood fill by one anchor per row, for `slide` within its row and column. | `board_moves-inl.h` |
+| Change the class's own fields, and recompute the bitmaps of the later classes and the empty-cell list. | `board_encoder-inl.h` |
+
+Distinct pieces of one shape, such as numbered tiles, share these passes. The
+loops are unrolled for shapes of up to four cells and lists of up to four pieces.
+
+In the bit-sliced generator, a *placement* is a piece on an anchor; a few hundred at most occur in a typical batch. The cost follows their
+number and that of the successors, and hardly depends on the size of the board.
+
+| pass | file in `src/search` |
+| --- | --- |
+| Split the batch by each bit of a field, which gives one mask per placement. From those, compute one mask per cell: the keys in which it is empty. | `sliced_decoder-inl.h` |
+| For one piece at a time, AND each placement with the cells that a step enters. `slide` repeats that along each direction, and `piece` is a flood fill over masks. | `sliced_moves-inl.h` |
+| Expand the masks to one row per successor, copy the parent's key and change the piece's field. | `sliced_encoder-inl.h` |

@@ -169,3 +169,17 @@ puzzles would need the present step beside it. The trace, the range bounds and t
 bits, and a search from several goals has no parity. The prototype also does not write the admitted keys, which the trace needs.
 
 [Bitmap records](bitmap-records.md) have their own entry.
+
+## The order of each generator
+
+| generator | metrics | order of moves |
+| --- | --- | --- |
+| lanes | all | by group, the least significant first |
+| bitboards | `step`, and the single steps of `slide` | by class, the least significant first |
+| bit-sliced | all | by class; then for identical pieces by descending destination anchor |
+
+`tile_generator.cc` has a rule of its own: the moves along one row or column lead to mutual neighbors, so it omits all if one is in the filter.
+
+The bit-sliced generator counts all cells that the piece of r can enter: in its direction under `slide`, and anywhere under `piece`.
+An identical piece can pass the anchor of r's source, and so precede its reverse, only by a step down from that row or
+the one above. A move with such a step is not omitted.

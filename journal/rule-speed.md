@@ -73,3 +73,12 @@ one random lot in 1,000 showed it, as a solution that could not be traced.
 
 **That the scalar generator kept 255 tiles on 32×32 cells at depth 0 with `--solution-only`.** The cause was the
 [expansion of the goal's depth](goal-depth.md).
+
+## The generators of stops and groups
+
+The board generators drop the moves that do not end on a stop. The states of lanes and the items of bit matrices have only stops.
+
+`GroupFinder` lists the pieces that move together under `carry` and the `push` metric. The search's keys rank only stops, and its
+bitboards have one bit per *zone*: a set of cells that every stop covers wholly or not at all. `sliced_group_generator.cc` moves each
+group in 1,024 keys at once. `tile_generator.cc` pushes numbered tiles with one empty cell. `group_generator.cc` expands one key at a
+time, in small batches and in puzzles with too many pieces or groups.

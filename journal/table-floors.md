@@ -54,3 +54,12 @@ On 32 idle cores, one run with `--solution-only --max-seconds 860` and default s
 
 The widest depth would have about a tenth of the positions. The run's peak of 61 GiB suggests roughly 12 bytes for each, or 2.5 to 15 TB.
 The proof therefore does not fit in 300 core-hours.
+
+## The algorithm
+
+When the search first reaches a column, at depth d, it defers those entries and searches forward from them with the move limit d. In that *piece search*, an anonymous cell
+becomes part of a piece when it first moves. The piece then keeps its shape, and no shape has more pieces than the puzzle. The entries of smaller depths prune it. If it ends without a goal, the entries
+wait for depth d + 1. Otherwise, or when the column has used its budget of states, d is the floor. Each floor thus prunes the searches of the columns behind it.
+
+Level 0 has no floors. Higher levels compute them on its table, with larger budgets, and apply them to their own. Floors make a bound inconsistent, so only the `piece` metric has
+them, which gains least from omitted successors. They need at most 64 tracked cells and 15 anonymous shapes.

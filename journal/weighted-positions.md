@@ -31,3 +31,15 @@ entered a second yard beside the same cell.
 
 **Not built.** Weights for two pieces at once, for identical pieces, and in the second search of the hardest start. Under `step` and `slide`,
 a yard with several entrances has no fixed delays: a depth there is a minimum over several stored positions.
+
+## The rules
+
+| metric | the set must have | delay |
+| --- | --- | --- |
+| `piece` | any entrances; paths between them are stored too | 0 |
+| `step` | one entrance | the steps from it |
+| `slide` | one step that enters it | the slides from outside, minus 1 |
+
+`--representation auto` weights the piece with the most implicit anchors (`reduction.cc`), if it is identical to no other and
+the encoding is not lanes. The keys stay the same. A goal with a delay becomes final when the search passes its depth, and the trace
+follows the position on the entrance. The second search of `--hardest-start` starts behind the gate, so it stores every position.
