@@ -51,3 +51,18 @@ analyses, stops and crashes. In 502 seeds, one ended at the stop below; in the o
 - **Three retuned tests showed no fault of the system.** At depth 80, a single node had finished its trace before its files were zeroed. The snapshots after a fallback
   are 31 depths apart, and the power loss came within one depth of one. A fourth recovery after three power losses was a torn entry. These tests now
   trigger by progress, and again cover the trace and the power loss.
+
+## The grants of each phase
+
+| phase | threads | memory, of the node's capacity | pauses |
+| --- | --- | --- | --- |
+| A search starts. It declares 0.5 MiB, and returns its thread when it becomes large. | 2 per core, at least 4 | 1/6 | |
+| A search passes the queue. | 2 per size class | 1/32 per class | those that wait for a share |
+| A search resumes after a handover. | 1 per core | 1/8 | those that wait for a share |
+| A member runs tasks. It declares its matrix plan. | | all | lower ranks |
+
+While large jobs delay the queue, the driver [forecasts](../docs/designer-guide.md#size-and-time) the queued jobs, and the newest pass first. The size classes end at 0.5, 2, 8 and 67
+million positions. Greater jobs pass one at a time, unless they are in a pack. Only 64 searches that wait for a share make room for packs.
+
+A paused search keeps its work. A member stops between two tasks, and its tables become evictable. A search that waits for a share keeps only its runs, which can spill,
+and declares 16 KiB; once those fill a class, its further jobs keep their rank.

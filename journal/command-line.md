@@ -58,3 +58,8 @@ without that, a large batch on slow nodes would be abandoned on each node in tur
 For the 19 MB program, `gzip -1` takes 0.19 s for 4.8 MB and `gzip -6` 0.57 s for 4.2 MB. Choosing level 1
 for its speed was a wrong guess: the archive is compressed once and sent to every host, so by calculation
 level 6 wins from about 80 hosts on a 1 Gbit/s uplink. The archive uses level 6.
+
+## Slow transfers
+
+A client leaves a node if the request or the reply is slower than 128 KiB in 3 s. If no node is faster,
+it continues while 4 KiB are transferred in that time.

@@ -129,3 +129,7 @@ The read is one round without a sync. Huarong Dao with a key, median of 300 alte
 | 9 | 14.6 | 15.4 |
 
 On a grid it would be a third round over all nodes for a small job, beside a large one, so it is not made there; that cost is calculated, not measured. A cut between the read and the write still leaves a second record, in any cluster.
+
+## The drivers of a batch
+
+A batch is spread, in blocks of up to 16 consecutive jobs, over the accepting node and its grid neighbors: one driver per 16 or N/2 jobs, but at least one per 12 nodes while each gets two jobs. A driver with a backlog writes its results every 500 ms, and when it has finished.

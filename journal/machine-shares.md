@@ -53,3 +53,16 @@ separate machines.
 600 worker processes joined three nodes within 5 s. Idle, the three nodes together used 2% of a core. Stopping all 600
 at once failed none of 266 reads, the slowest of which took 16 ms. With five workers killed or stopped during a burst of
 nine jobs, all results were exact and none of 665 reads failed. A job whose only machine is lost can restart at depth 0.
+
+## How a driver follows its share
+
+| The share | The driver |
+| --- | --- |
+| grows | invites the new machines into the running attempt |
+| shrinks | stops widening at once, and after 2 s (a younger search: its age) limits the width, so that the last slots give up their ranges |
+| omits the driver's node | keeps slot 0, but owns no range |
+| lies behind revoked slots | hands the search over to a new attempt, which repeats no work |
+| is empty | pauses at the end of the depth, and tells the other members, at least every 10 s, that their tables can be evicted |
+
+While a change takes effect, two jobs use one machine. If it has 128 MiB to spare, each runs at least one task at a time, so that
+neither waits for the other's long tasks.

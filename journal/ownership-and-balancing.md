@@ -248,3 +248,15 @@ Nine one-thread nodes on a busy machine, three alternating runs, in seconds:
 | `untuned-parking-12x12` | 0.40 to 0.44 | 0.36 to 0.41 |
 
 The first design's imbalance is still 4.0, because ranges that are cut from a small depth predict a large one badly.
+
+## The columns of `balance_benchmark`
+
+| Column | Meaning |
+| --- | --- |
+| `imbalance`, `steady` | As in `bench/run`; `steady` omits the rounds in which joining members only receive runs |
+| `candidate_B`, `migrated_B` | Bytes per position, counted once per hop: candidates, and ranges that change their owner |
+| `task_ns` | CPU time of the tasks per position |
+| `ranges`, `report_B` | Size of the partition map, and of the merged report that each member receives per depth |
+| `balancing_us` | CPU time of one member per depth outside its tasks: planning, forecast, assignment and map |
+
+On real machines, unequal speeds raise the imbalance on purpose.

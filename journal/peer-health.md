@@ -47,3 +47,7 @@ detectors of stragglers and of deadlocks, which judge live nodes.
   rounds would still cost a whole one, and two more for the handover. The node now leaves when all its ticks have been
   overdue for 5 s, and the job takes 37 to 53 s (four runs on a loaded machine). It first tries to hand its snapshot
   over, which wastes about 6 s.
+
+## Rules of the coordinator
+
+For 30 s after a dead process has answered again, only the heartbeat timeout applies to it. The coordinator steps down when no majority accepts a heartbeat, or when repeated pauses of its own keep it from timing a silent node out.
