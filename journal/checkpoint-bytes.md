@@ -86,3 +86,17 @@ That is 16% at best, and 15% on `tray-2-3-slide`. A word has 2.1 bits set, so a 
 The likeliest gain is to omit the reverse of the crossing by which a position arrived. That needs each candidate's product, which merging discards.
 
 A member sends 4 to 19 messages per depth at 4 and 8 nodes. At 0.19 ms each, that is small beside the bytes, and I left it.
+
+## When a snapshot is no seed
+
+Snapshots of matrices stay whole in the first step after a conversion, while
+goal positions are collected, in a handover, and while failures recur within two steps. All entries of matrices are Huffman-coded.
+
+## What a node removes when its disk fills
+
+| condition | effect |
+| --- | --- |
+| The output entries exceed 512 MiB or the free space. | The node removes those before the checkpoint from then on. They help only if both copies of a part are lost. |
+| They exceed twice the free space. | It removes all. A failure then repeats its work too. |
+| A snapshot would take a third of the free space. | A node refuses such a copy, and a member of a distributed search skips such a snapshot. If that holds for the mean, there is no checkpoint. |
+| Beside a large log, a spill fails, or a node that spills has used 7/8 of its disk. | The node drops its output entries and copies of snapshots, stores no more for this job, and stays in the search. |

@@ -70,3 +70,19 @@ the last one's cost, so they came in pairs. A pending checkpoint now counts like
 
 A bound on the cost could starve a job under frequent failures. From the second recovery on, an attempt therefore saves
 whenever half of its age is unsaved, which costs a logarithmic number of checkpoints.
+
+## The rules of checkpoints
+
+A checkpoint is a snapshot that a second node also stores, with the trace entries that it needs. The driver requests one:
+
+- from a million positions on, after the longest of `min_checkpoint_interval` (1 s), a fifth of the search time, and the interval at which it repays its copies' measured time, or sooner while the depths grow;
+- with each snapshot of a sole member;
+- after a conversion, handover or replay (for large matrices one step later, as a seed), and every few steps while failures recur;
+- when a log exceeds its disk's free space.
+
+Copies travel outside the attempts, in one [window](../docs/wire-protocol.md#copies) per node, to another machine if possible. A stopping, retired or nearly full
+node refuses. A checkpoint replaces its predecessor once all parts are copied. When a holder fails, another copies the entry again.
+While failures recur among five or more nodes, each part has three holders.
+
+Workers vanish together, so their copies go to the nodes, space permitting. Beyond four workers per node, only as many checkpoints do as
+cost a twentieth of the time, or are repaid by such losses. The nodes keep the last of those.

@@ -29,3 +29,20 @@ cluster ID in each request, the data directory's identity and the refusal of an 
 
 The test of that refusal failed at first, and showed that `NEROLI_CONFIG` overrode `--config`: CLI11 applies
 `envname` in subcommands that are not selected. The earlier test of resizing had compared a cluster with itself.
+
+## The cases of an import
+
+An import first reads its jobs from a majority:
+
+| the cluster's job | the imported record |
+| --- | --- |
+| is deleted | changes nothing |
+| exists, but is deleted in the backup | is refused |
+| does not exist | is added, after a [claim](../docs/scheduling.md#scheduling) like that of a submission; an unfinished one gets a driver as a new job does |
+| has another puzzle, owner or options | is refused |
+| is complete | changes nothing; is refused if it has another result or is quarantined |
+| has the same or a higher state | changes nothing |
+| is unfinished | is refused if it is complete or quarantined; otherwise changes nothing if it has another `submitted_at` |
+| otherwise has a lower state | replaces it, except for `submitted_at`, the name, the tag and the priority; is refused if its result contradicts the job's `proven_solution` |
+
+A new solution record is refused if the cluster's job has another puzzle. A failed or cancelled job takes a result only after every node has confirmed that it has stored the job's end, and neither holds nor still writes a searched one. That must take at most 3 s. A searched result outranks, without a quarantine, an imported one that has overtaken it.

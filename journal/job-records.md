@@ -133,3 +133,14 @@ On a grid it would be a third round over all nodes for a small job, beside a lar
 ## The drivers of a batch
 
 A batch is spread, in blocks of up to 16 consecutive jobs, over the accepting node and its grid neighbors: one driver per 16 or N/2 jobs, but at least one per 12 nodes while each gets two jobs. A driver with a backlog writes its results every 500 ms, and when it has finished.
+
+## Rounds per request
+
+| request | rounds |
+| --- | --- |
+| a result that this node has committed | 0; also answered without a majority |
+| an unknown ID (404), or an unchanged record that this node has committed | 1 |
+| a write, or the first read of a record that a majority holds | 2 |
+| a submission with a key | 5 for the [claim](../docs/scheduling.md#scheduling), then a write |
+| a submission that reuses a result | 1 more, to read the original job |
+| a page of the list or of an export | 1 for the keys, then one read |

@@ -27,3 +27,23 @@ With SIGTERM 3 s into a search, the only node resumed at depth 70 instead of 0. 
 holds a job's matrices counted 0 instead of 1 to 3.
 
 A distributed search still recovers from its logs when all nodes stop: suspending it would add two steps and a write to every `cluster down`.
+
+## Further rules
+
+Jobs that wait for memory keep their outcomes in 1/16 of the capacity; the others search again.
+
+| event | effect |
+| --- | --- |
+| An entry is unreadable or corrupt. | Its node removes it, and its intervals are replayed. After a failed read in a replay, it drops all entries. |
+| A spilled run has a read error. | Its node drops the snapshots that can hold it. |
+| A node has two read errors in a job within 10 minutes. | It leaves and drops its files, if another node can do its work. |
+| Read errors recur in three attempts without progress, or 16 while other reads succeed. | The node counts as unable to spill. |
+| A node cannot spill even [without its log](../docs/recovery.md#disk-space), or its disk hangs. | It is left out of the job. |
+| A node cannot hold the matrix plan. | It gets no ranges, but stores copies. |
+| A driver twice finds other corrupt data, or loses a trace entry five times without progress. | It passes the job on. |
+| The members' digests differ, or the trace finds no path. | The search resumes from an older snapshot, in a new history. The eighth time without progress, the job fails with that cause. |
+| A trace lookup exceeds the representation. | `auto` starts again with positions. A forced representation fails. |
+| Members are missing after all nodes have restarted. | The driver waits as long as their replay would take, up to 60 s. |
+| Over a third of the members are missing, not only workers. | It waits a quarter of that time, up to 5 s. |
+| Among 16 or more members, a failure follows a recovery. | It waits until nodes stop failing, up to 10 s. |
+| Two nodes drive one job. | Their attempts are independent, and have the same result. |

@@ -74,3 +74,20 @@ made the job's first checkpoint, which copies every trace entry so far. The dept
 
 Copies do not help against a restart that keeps all logs, so it now causes no checkpoint. Omitting only the replay's checkpoint
 would have moved the same copies four steps later. The change was tested in the simulator only.
+
+## Batches, cost and cached tasks
+
+The members run one round per lost step, and verify the open step's input. They read the logs in **batches** of steps that take at most an eighth of their memory,
+or one step ahead if all run a large replay.
+Survivors keep their ranges and tables. Lost [units](../docs/engine.md#balancing) are divided by their recent work, and other ranges by samples.
+
+`choose_resumption` counts a replay as 1.5 times its work. If that is clearly dearer, or has failed three times, the search returns to an older state, or without a whole checkpoint to depth 0.
+
+Members with spare memory **cache** their finished tasks in steps of over 20 s. From a job's second recovery on, all do in an attempt's
+first four steps, so a step can outlast the interval between failures, and an interrupted conversion is abandoned.
+
+## What the open step must match
+
+The open step must match the original attempt in every role if all its input is that attempt's snapshots. Otherwise its two complete depths
+and goal positions must, except what differs between executions: runs of a conversion, goal runs of labels and converted searches, label payloads, and the older depth beside the seeds of an earlier recovery.
+A cut counts with the digests that its tasks have read, which must match its member's input. A mismatch removes it.
