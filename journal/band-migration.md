@@ -101,3 +101,12 @@ The machines' network is a tunnel on their own cores, and their speeds differ by
 
 **Open.** In the simulator, with forced matrices on 4 nodes, moves raise the products of `sliding-slide-30m` from 0.42 to 0.66 bytes per
 position. Real nodes showed no such rise, and it is not diagnosed. Each stepper still lists the owner of every band, at 4 bytes each.
+
+## The rules of units
+
+| part | rule |
+| --- | --- |
+| work | A step estimates each band's time from its lines and bytes. Reports have the sums by unit, in thin depths only at every second one. A speed is that work over the measured time, and counts up to `max_table_speed_percent`. |
+| partition | A conversion, or a widening by half, gives each slot two intervals, or up to seven in a large cluster. Members build their tables while they wait for a round's end. |
+| moves | The driver extrapolates each unit's work over 18 depths. A unit moves if the waiting that this saves, less the traffic with its neighbors, repays its tables and its transfer twice. The move takes effect three depths after the report. |
+| width | The tables count toward it until the work has fallen to 1/8 of its peak. The search then narrows whenever the saved `slot_cost` repays the tables. |

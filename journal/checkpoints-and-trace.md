@@ -109,3 +109,19 @@ An estimate is still no bound: with one neighbor fewer in the formula, one query
 positions. So the trace now splits a distance that exceeds its memory, and searches the parts depth first. Parts
 lose the deduplication between them, which costs time but not the canonical choice: a position that is reached by
 too long a walk cannot be on a path to the retained depth.
+
+## The bounds of the outward search
+
+The interval follows from the mean neighbor count of sampled positions, so that the outward search has about
+20,000 positions. If a distance still exceeds its share of the [memory plan](../docs/engine.md#memory), the trace searches
+it in parts, depth first, with one gather per part.
+
+Behind a bottleneck, the estimate is far too low, because the search has not yet seen the positions around x. The
+outward search is therefore bounded:
+
+| successors of one outward search | the trace |
+| --- | --- |
+| Over 2^20, if the depths below d fit in half of its memory | Computes those depths again on the driver, and follows them one move at a time. |
+| Over `min_trace_successor_limit`, and more than the search generated per thread | Makes the search start again and retain every depth. That counts as a recovery. |
+
+A trace stops after every batch if its job or attempt has ended.

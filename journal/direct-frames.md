@@ -63,3 +63,8 @@ were last for 18 of 42 s, although they had less than the mean work. The grid al
 
 A driver whose own frames stall named the same peer in each attempt, so it took more attempts to learn that three peers had failed it. A mesh had hidden that up to 64 nodes.
 It now names the peer that it has named least.
+
+## The rules
+
+From `min_direct_frame_size` on, a round's runs for one member travel in **direct frames**, and only their total follows the grid.
+Such a link must first answer a request, so a cut or slow one is never used. A member has 63 to 191 links, depending on its memory.

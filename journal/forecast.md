@@ -87,3 +87,10 @@ large to count its proven solution.
 | Carried or pushed pieces, from [their speeds](rule-speed.md) | Not measured | 70 to 770 | 0.5 and 300 |
 
 Three smaller sliding designs that stay with single positions took 37 to 128 ns, which `check` does not foresee.
+
+## The figures of a running job
+
+A running job's figure is no bound. It starts from the count without that margin, and lowers it once the depths stop growing exponentially. The time
+left follows from it and the recent speed. It is a rough estimate, and can be wrong by a factor of 2 or more. During a stall, it is unknown.
+The peak memory and disk follow from it and the measured bytes per position. If they exceed what the job's machines have, the job warns after 5 s,
+with the capacity that it needs. It continues, because the forecast can be too high.

@@ -24,3 +24,8 @@ The test first took 60% of a step under `push`, where the generator decoded all 
 
 The displayed depth is the last complete one, so it is one less than the depth being expanded. Under `push` and `piece` that board
 has thousands of moves per position, and so tens of millions of keys at depth 2. The step that writes them still takes over 30 s under `push`, of which the goal test has 22%.
+
+## The rule
+
+In a solution phase whose depths grow eightfold, a step tests its successors too. If one is a goal, the next step only
+selects the smallest goal, and generates no moves.

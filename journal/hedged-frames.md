@@ -54,3 +54,8 @@ of a stall. On 64 machines the gain, about 0.5 s of 9, is within the noise.
 
 The acknowledgement delay turned out to be useful twice more: it scales the failure timeout, and it identifies
 a node with slow links (`stragglers-and-recovery.md`).
+
+## Deferred acknowledgements
+
+A frame without a timely acknowledgement is hedged. In long rounds, the markers
+of all but the last members await the next frame in the other direction instead, for up to `max_acknowledgement_delay`.

@@ -144,3 +144,7 @@ A batch is spread, in blocks of up to 16 consecutive jobs, over the accepting no
 | a submission with a key | 5 for the [claim](../docs/scheduling.md#scheduling), then a write |
 | a submission that reuses a result | 1 more, to read the original job |
 | a page of the list or of an export | 1 for the keys, then one read |
+
+## Lost claims
+
+Lost ballots are repeated with an exponential backoff, first by the submission whose time is claimed. A submission that loses waits up to 1 s for the winner's record, and otherwise takes its time.

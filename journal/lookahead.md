@@ -70,3 +70,15 @@ With the later kernels I predicted 13 to 15 s for `sliding-step-40g` on 600 mach
 For `tiles-2x7-44g` I predicted 14 to 17 s and measured 24.7 to 26.5 s, no better than before. I had scaled the
 sliding design's gain, but tiles omit no successors: 0.71 per position cross the network, 6.5 bytes with relays and
 checkpoints. Omitting the back move and cheaper checkpoints are the things to try there.
+
+## The rules of both representations
+
+With bit matrices, a waiting member runs the bands whose input is complete. Moves are reversible, so only the owners of a band and of its products'
+targets can send to it. An end marker **seals** the members whose reports it carries. A relay that awaits its last few
+markers sends **watermarks**, which seal the others. The digests of round d+1 would reveal a band that ran too early.
+
+With single positions, it expands the accepted runs, which are already final, if its output of the round would fit in those steps.
+In round d+1, a **completion** task runs the depth step on the same intervals for the candidates that arrived
+later, with the expanded positions among the older ones. Its successors become candidates, because the first
+step may have found them too. Unless parity rules it out, a late position can be among the first step's
+successors, and is removed from them. The task then routes the output of both steps. Each position is still expanded once.

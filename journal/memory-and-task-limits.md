@@ -56,3 +56,23 @@ round has more successors than the limit. Two multiplicative hashes collided too
 | 12 pieces on 8×8 | 1,000,000 | 0.17 s |
 | 4 pieces on 32×32 | 10,000 | 0.05 s |
 | 255 pieces on 32×32 | 1,000,000 | 4.4 s |
+
+## The bounds of a task
+
+A task's key count follows from the bytes that the previous round wrote per expanded position. These bounds
+hold however wrong that estimate is:
+
+| data | bound |
+| --- | --- |
+| The successors of one batch | The batch size follows from the most moves that a position can have. The successors of one position can come in parts. |
+| The keys of one block | A prefix with too many keys is divided into several blocks. |
+| A task's output | Beyond half of the task's share, it moves to the run store. Further tasks of the round send it. |
+| A task's input | Beyond the other half, the task replaces its candidates with their union. It reserves any further excess. |
+| Tasks whose input or scratch memory has exceeded its share | They run together only within 1/3 of the accountant's memory. Idle steppers with an excess are evicted. |
+
+## Counting toward `max_positions`
+
+Each member has two exact lower bounds of the position count: the positions counted so
+far, and the set bits of a bitmap that it hashes successors into, once a round has more than `max_positions` of them.
+With `solution_only`, only positions up to the step's depth count, so the bitmap is unused, and labels count their
+unretired records by depth in every step.

@@ -260,3 +260,13 @@ The first design's imbalance is still 4.0, because ranges that are cut from a sm
 | `balancing_us` | CPU time of one member per depth outside its tasks: planning, forecast, assignment and map |
 
 On real machines, unequal speeds raise the imbalance on purpose.
+
+## The rules of offers and targets
+
+| part | rule |
+| --- | --- |
+| segments | A member halves its ranges until each part has at most 1/`segments_per_member` of the mean load. It cuts at multiples of large powers of two, which few moves cross. |
+| forecast | Each segment continues its own growth factor from depth d to d+1, at most 4. The size of d+1 is its accepted keys, plus as many admitted candidates as d had. |
+| offers | Fast-growing segments go first, and those at the ends of a range. A member with more than `max_ranges_per_member` ranges merges its lightest ones into their predecessors. |
+| target | It is proportional to the member's thread count and speed, and the speed counts up to `max_speed_percent` of the median. It is at most what lets its runs double within its memory and a quarter of its disk. |
+| speed | A moving average, reduced by its mean deviation. Two consecutive rounds that are 3 times slower replace it, so such a node loses its work within five depths. It regains it over dozens. |

@@ -64,3 +64,13 @@ With 300 MiB, that node used 261, expanded 13% of the positions, and the job had
 ## The trace
 
 The depths that a trace computes again may now take half of the memory for runs instead of 32 MiB. Those of `known_bug_trace_restart` exceed a node of 64 MiB even so.
+
+## The rules of spilling
+
+| mechanism | rule |
+| --- | --- |
+| spill files | Runs go there in batches, newest first, with a CRC32C per 1 KiB. Once their indices take 1/8 of the memory, those spill too, except one entry per 64 chunks. |
+| compaction | A task's candidates belong to most tasks of the next round. They spill last, and each quarter of the memory of them is first merged into disjoint runs, so a task reads one slice per batch. |
+| reads | A task's input fills its buffer. The first task of a run prefetches all of it, and a task of matrices its spilled tables. |
+| small searches | Up to 4 MiB and 1/16 of the memory for runs, they do not spill, so a full or hung disk ends only the large ones. |
+| hung disk | I/O threads make the calls that can block. A task stops waiting when its attempt ends, and an eviction after 1 s. |

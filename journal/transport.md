@@ -73,3 +73,11 @@ acceptors. The handshake now has 30 s of its own.
 A later start of 600 processes on the same eight cores took 5.4 s and lost no connection. No handshake
 reached even 10 s in that run, so it does not show what the longer timeout gains: the machine's load
 and the rest of the program had changed too.
+
+## Queueing and the window of copies
+
+A control message waits behind at most 256 KiB of search data in the node, and the kernel keeps
+about as much again unsent. The messages of one turn of the event loop leave in one system call.
+
+A receiver's share of the window grows by one with each reply within a quarter of `silence_timeout`, and halves with each slower one. A
+receiver without an unanswered part gets one even if the window is full.
