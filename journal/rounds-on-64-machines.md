@@ -104,3 +104,15 @@ result: 392,211,492,120 positions, 324 depths, 18,223,110,258 goal positions and
 
 **The question, written before the test.** The slow member after the loss did not reproduce on one host. Do the [streamed replay](streamed-replay.md), the earlier checkpoints and the
 storage limits bring the run with a destroyed machine from 385 s to 240?
+
+**The first run found another fault, and was stopped.** The hosts withheld more time from two machines than those used. The new [detection of stragglers](leaving-within-a-step.md#stragglers)
+retired them at depths 66 and 67, and a third machine at depth 76. The handovers took 8, 9 and 22 s, and five machines then filled 21 GiB of memory and of disk each. Depth 85 began after 177 s instead of 115.
+After the loss, it retired a machine without steal time, 2 s after the replay.
+
+| cause | change |
+| --- | --- |
+| Any net delay retired a member after 0.6 s, although a handover takes about two rounds. | The delays must add up to two rounds. Meanwhile the balancer can end them. |
+| The whole wait for the exchange counted as the member's delay. | At most 1 s beyond its own tasks counts. |
+| Probably, tasks that wait for a spill have a low share of processor time. Each retirement then causes more spills. | That share and the polls are ignored once a search has spilled. |
+
+**The second question.** Does the run keep its members with these changes?

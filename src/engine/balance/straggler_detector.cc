@@ -19,6 +19,11 @@ constexpr std::uint64_t kSlowdownFactor = 4;
 constexpr std::uint64_t kMinMeanPositionCount = 100'000;
 // A link delay matters if it is a quarter of the round. A long round waits for it repeatedly.
 constexpr Duration kAlwaysCostlyDelay = std::chrono::milliseconds(250);
+// A handover moves the member's runs and builds its tables again, which takes about this many
+// rounds.
+constexpr int kHandoverRoundCount = 2;
+// Beyond its tasks, a member is assumed to delay a round by at most this. The rest is the exchange.
+constexpr Duration kMaxIdleDelay = std::chrono::seconds(1);
 
 // Either argument is 0 if it is unknown.
 bool lacks_processor_time(std::uint64_t percent, std::uint64_t usual_percent) {
@@ -28,6 +33,8 @@ bool lacks_processor_time(std::uint64_t percent, std::uint64_t usual_percent) {
 // Returns how much shorter the round would have been without the member in `slot`.
 Duration estimate_net_delay(const wire::RoundSummary& summary, int slot, Duration elapsed) {
   if (slot >= summary.busy_microseconds_size()) return elapsed;
+  elapsed = std::min<Duration>(
+      elapsed, std::chrono::microseconds(summary.busy_microseconds(slot)) + kMaxIdleDelay);
   std::uint64_t other_microseconds = 0;
   for (int other = 0; other < summary.busy_microseconds_size(); ++other) {
     if (other != slot)
@@ -47,6 +54,10 @@ double compute_thread_speed(const wire::StepProgress& start, const wire::StepPro
 }
 
 }  // namespace
+
+bool has_spilled(const wire::SearchState& state) {
+  return get_sum(state.counters(), kSpilledByteCounter) > 0;
+}
 
 std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState& state,
                                                         const wire::RoundSummary& summary,
@@ -74,17 +85,19 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
     const bool is_idle = slot == 0 && summary.is_driver_idle();
     const bool has_slow_processor =
         is_large_round && !is_idle && speed > 0 && speed * speed_factor < usual_speed;
-    const bool is_throttled = !is_idle && slot < summary.processor_percents_size() &&
+    const bool is_throttled = !is_idle && !has_spilled(state) &&
+                              slot < summary.processor_percents_size() &&
                               lacks_processor_time(summary.processor_percents(slot), usual_percent);
     if (!has_slow_links && !has_slow_processor && !is_throttled) continue;
     const NodeId node_id = state.members(slot).node_id();
     Suspect& suspect = suspects_[node_id] = old_suspects[node_id];
     suspect.duration += elapsed;
-    suspect.net_delay += estimate_net_delay(summary, slot, elapsed);
-    if (++suspect.round_count >= kMinRoundCount &&
-        (has_slow_links || suspect.net_delay > Duration::zero()))
+    const Duration net_delay = estimate_net_delay(summary, slot, elapsed);
+    suspect.net_delay += net_delay;
+    const bool repays_handover = suspect.net_delay > kHandoverRoundCount * (elapsed - net_delay);
+    if (++suspect.round_count >= kMinRoundCount && (has_slow_links || repays_handover))
       stragglers[node_id] = suspect.duration;
-    if (!is_throttled || suspect.net_delay <= Duration::zero()) continue;
+    if (!is_throttled || !repays_handover) continue;
     // Among few members, a false alarm is rare, and a slow one has much of the work.
     constexpr int kMaxSmallWidth = 16;
     stragglers[node_id] = (suspect.duration - elapsed + ProcessorShare::kMeasurementDuration) *
@@ -138,8 +151,9 @@ std::optional<NodeId> StepStragglerDetector::add_progress(
     }
   }
   const auto min_microseconds = static_cast<double>(min_delay / std::chrono::microseconds(1));
-  return slowest_end - other_end > std::max(other_end / 2, min_microseconds) ? slowest_id
-                                                                             : std::nullopt;
+  return slowest_end - other_end > std::max(kHandoverRoundCount * other_end, min_microseconds)
+             ? slowest_id
+             : std::nullopt;
 }
 
 }  // namespace neroli

@@ -9,6 +9,10 @@
 
 namespace neroli {
 
+// The tasks of such a search wait for its disks, which looks like a lack of processor time. It also
+// needs every member's memory, so only a low speed over several rounds makes a straggler.
+bool has_spilled(const wire::SearchState& state);
+
 // Finds the members that cost each round more than they contribute: those whose links are mostly
 // far slower than the median, or whose processors are. Even without ranges, they relay routed runs
 // and end markers.
@@ -34,7 +38,7 @@ class StragglerDetector {
 class StepStragglerDetector {
  public:
   // `members` is the progress of the step's owners. Returns a slow one that would prolong the step
-  // by half, and by at least `min_delay`.
+  // by more than a handover takes, and by at least `min_delay`.
   std::optional<NodeId> add_progress(const std::map<NodeId, wire::StepProgress>& members,
                                      Duration min_delay);
 

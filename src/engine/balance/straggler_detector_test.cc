@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Pair;
+using ::testing::SizeIs;
 
 // Eight members with equal speeds and link delays of 10 ms. Slot i has node ID 100 + i.
 class StragglerDetectorTest : public ::testing::Test {
@@ -77,8 +78,28 @@ TEST_F(StragglerDetectorTest, FindsAThrottledMemberOnlyIfItCostsMoreThanItContri
   }
   EXPECT_THAT(add_rounds(100, 204ms), IsEmpty());
   detector = {};
+  summary.set_busy_microseconds(2, 700'000);
+  EXPECT_THAT(add_rounds(1, 700ms), ElementsAre(Pair(102, 1200ms)));
+
+  detector = {};
   summary.set_busy_microseconds(2, 250'000);
-  EXPECT_THAT(add_rounds(1, 250ms), ElementsAre(Pair(102, 1200ms)));
+  EXPECT_THAT(add_rounds(9, 250ms), IsEmpty()) << "a handover costs more than the delays so far";
+  EXPECT_THAT(add_rounds(1, 250ms), SizeIs(1));
+}
+
+TEST_F(StragglerDetectorTest, BlamesAThrottledMemberNeitherForTheExchangeNorForASpill) {
+  for (int slot = 0; slot < 8; ++slot) {
+    summary.add_processor_percents(slot == 2 ? 20 : 95);
+    summary.add_expanded_counts(1000);
+    summary.add_busy_microseconds(slot == 2 ? 1'000'000 : 3'000'000);
+  }
+  EXPECT_THAT(add_rounds(100, 10s), IsEmpty());
+
+  detector = {};
+  summary.set_busy_microseconds(2, 15'000'000);
+  EXPECT_THAT(add_rounds(1, 15s), SizeIs(1));
+  add_sum(*state.mutable_counters(), kSpilledByteCounter, 1);
+  EXPECT_THAT(add_rounds(100, 15s), IsEmpty());
 }
 
 TEST_F(StragglerDetectorTest, NormalRoundRestartsTheCount) {

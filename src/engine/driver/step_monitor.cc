@@ -34,6 +34,7 @@ void StepMonitor::schedule_check() {
           detector_ = {};
           round_check_time_ = clock.get_time();
         } else if (state_.width() > 1 && state_.action() == wire::ROUND_ACTION_STEP &&
+                   !has_spilled(state_) &&
                    forecast_frontier_size(state_) / state_.width() >=
                        node_.get_resources().tuning.min_monitored_position_count) {
           return query_members();
