@@ -98,3 +98,8 @@ a [limit](../docs/lane-labels.md#choice-and-limits), a process therefore starts 
 
 A bucket's
 bits are 43% of those that vary during the walk, and one more per halving of the memory below 512 MiB.
+
+## The hardest start
+
+For `--hardest-start`, a retired record also yields one label of depth 0 per goal that it meets, whose
+costs are the distances from that goal.

@@ -66,3 +66,9 @@ nine jobs, all results were exact and none of 665 reads failed. A job whose only
 
 While a change takes effect, two jobs use one machine. If it has 128 MiB to spare, each runs at least one task at a time, so that
 neither waits for the other's long tasks.
+
+## A new or cut-off driver
+
+A new driver widens a
+search that had at most one machine only once it has a share. Above 32 nodes, a
+driver whose coordinator has answered none of these messages for 10 s passes its waiting jobs on.

@@ -58,3 +58,7 @@ The promise check found up to 81 MiB on nodes with `--memory 64MiB` that ran man
 One run each. Wrong guess: I took it for fragmentation alone. Most of it was that every job kept its own scratch memory,
 about 13 MiB, while its next task waited in the queue. Destroying a stepper after each step was not built, because a
 thin search takes thousands of steps in a row; evicting the least recently used one costs nothing with ample memory.
+
+## Returning free pages
+
+Above 75% of `--memory`, a node returns the allocator's free pages every 50 ms, and evicts as much resident memory as no reservation explains.
