@@ -84,8 +84,15 @@ class History:
         for request in sorted(self.requests, key=lambda request: request["start"]):
             if request["operation"] == "delete":
                 self.deletion_starts.setdefault(request["job_id"], request["start"])
+        self._ids_by_name = {
+            items[0].job["name"]: job_id for job_id, items in self.observations.items()
+        }
 
-    def may_be_deleted(self, job_id: str | None, request: Record) -> bool:
+    def get_job_id(self, request: Record) -> str:
+        """Returns no text for a submission whose job no reply has shown."""
+        return request.get("job_id") or self._ids_by_name.get(request["name"], "")
+
+    def may_be_deleted(self, job_id: str, request: Record) -> bool:
         return job_id in self.deletion_starts and self.deletion_starts[job_id] < request["end"]
 
     def iterate_observations(self) -> Iterator[tuple[Observation, Record]]:
@@ -136,14 +143,13 @@ def check_durability(history: History) -> Iterator[Violation]:
 
 
 def check_deletions(history: History) -> Iterator[Violation]:
-    ids_by_name = {items[0].job["name"]: job_id for job_id, items in history.observations.items()}
     for request in history.requests:
         if request["status"] != (200 if request["operation"] == "delete" else 410):
             continue
-        job_id = request.get("job_id") or ids_by_name.get(request["name"])
+        job_id = history.get_job_id(request)
         if not history.may_be_deleted(job_id, request):
             yield Violation(Promise.DELETION, f"{format_request(request)} without a delete request")
-        for observation in history.observations.get(job_id or "", []):
+        for observation in history.observations.get(job_id, []):
             later = observation.request
             is_unconfirmed = request["status"] == 410 or (
                 later["node_id"] in request["unconfirmed_nodes"]
@@ -418,7 +424,9 @@ def check_minority(history: History) -> Iterator[Violation]:
             if request["operation"] == "health":
                 is_permitted = request["start"] < isolation["start"] + HEALTH_DETECTION_SECONDS
             elif request["status"] == 410:
-                is_permitted = True  # Like a result, a committed tombstone needs no majority.
+                # Like a result, a committed tombstone needs no majority.
+                deletion_start = history.deletion_starts.get(history.get_job_id(request), math.inf)
+                is_permitted = deletion_start < isolation["start"]
             else:
                 is_permitted = request["operation"] != "list" and any(
                     job["state"] == "complete" and job["name"] in earlier_names

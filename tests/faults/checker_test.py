@@ -349,6 +349,14 @@ class CheckerTest(unittest.TestCase):
     def test_accepts_committed_result_and_refusal_from_minority(self):
         self.assert_violations([ISOLATION, create_request("submit", 30, 503, name="b")])
 
+    def test_minority_may_show_only_a_deletion_from_before_its_isolation(self):
+        def create_history(start):
+            deletion = create_request("delete", start, None, job_id="id-a")
+            return [ISOLATION, deletion, create_request("get", 60, 410)]
+
+        self.assert_violations(create_history(15))
+        self.assert_violations(create_history(55), Promise.MINORITY_REFUSAL)
+
     def test_rejects_other_answers_from_minority(self):
         for request in (
             create_request("submit", 30, 202, create_job("complete", "b")),
