@@ -1160,6 +1160,9 @@ components:
         wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
         epoch: {type: integer, description: Of the newest configuration that this node knows.}
         phase: {type: string, enum: [stable, joining, joint, leaving]}
+        file_epoch:
+          type: integer
+          description: Of this node's `cluster.toml` on its disk. Only for an admin, in the phase `joint`.
         awaited_node_ids:
           type: array
           description: The absent nodes, while a running majority is not ready.

@@ -51,6 +51,7 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
                       format_awaited_nodes(body.value("awaited_node_ids", std::vector<NodeId>{}));
     }
     status.epoch = body.value("epoch", std::uint32_t{0});
+    if (body.contains("file_epoch")) status.file_epoch = body.at("file_epoch").get<std::uint32_t>();
     status.version = body.value("version", "");
     // Release 0.1.0 has version 1 and does not report it.
     status.has_other_wire_protocol = body.value("wire_protocol_version", 1) != kProtocolVersion;

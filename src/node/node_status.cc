@@ -7,6 +7,7 @@
 
 #include "api/api_error.h"
 #include "api/configuration_json.h"
+#include "base/errors.h"
 #include "jobs/awaited_nodes.h"
 #include "net/frame.h"
 #include "node/process.h"
@@ -27,6 +28,16 @@ const char* find_health_fault(const Node& node, const HttpServer& http_server) {
   }
   return node.get_job_service().is_healthy() ? nullptr
                                              : "this node has not caught up or reaches no majority";
+}
+
+// Returns the epoch of the cluster.toml that the next start would read, or 0 if that is invalid.
+std::uint32_t read_file_epoch(const NodeOptions& options) {
+  try {
+    const ClusterConfig config = load_cluster_config(options.config_file);
+    return config.cluster_id == options.config.cluster_id ? config.epoch : 0;
+  } catch (const InputError&) {
+    return 0;
+  }
 }
 
 // Writes the Prometheus text format.
@@ -217,6 +228,9 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"awaited_node_ids", status.awaited_ids},
             {"workers", std::move(workers)},
             {"token", {{"name", principal.name}, {"role", get_role_name(principal.role)}}}};
+  // Only `cluster resize` needs this read, which blocks the event thread.
+  if (principal.role == Role::kAdmin && status.configuration->get_phase() == ResizePhase::kJoint)
+    body["file_epoch"] = read_file_epoch(options);
   // It tells the size of other owners' jobs.
   if (principal.role != Role::kDesigner) body["useful_worker_count"] = status.useful_worker_count;
   return create_json_response(200, body);

@@ -19,7 +19,9 @@ class ServiceResizeTest(ResizeCase):
 
     def start_service(self, node_id):
         """Starts the node from its own copy of the cluster directory."""
-        copy = shutil.copytree(self.config.parent, self.directory / f"etc-{node_id}")
+        copy = self.directory / f"etc-{node_id}"
+        if not copy.exists():
+            shutil.copytree(self.config.parent, copy)
         command = [BINARY, "node", "--config", copy / "cluster.toml", "--id", node_id]
         process = subprocess.Popen(
             map(str, [*command, *NODE_RESOURCES]), stderr=subprocess.DEVNULL, env=self.environment
@@ -32,6 +34,9 @@ class ServiceResizeTest(ResizeCase):
         return self.run_cluster(
             "resize", "--hosts", self.hosts, "--no-launch", expected_status=expected_status
         )
+
+    def install_file(self, node_id):
+        shutil.copy(self.config, self.directory / f"etc-{node_id}")
 
     def wait_for_healthy_count(self, count):
         wait_until(
@@ -49,6 +54,9 @@ class ServiceResizeTest(ResizeCase):
         self.assertIn("start node 3 on 10.9.0.4, node 4 on 10.9.0.5", message)
         services += [self.start_service(node_id) for node_id in (3, 4)]
         self.wait_for_healthy_count(5)
+        self.assertIn("install", self.resize_cluster(expected_status=3).stderr)
+        for node_id in (1, 2):
+            self.install_file(node_id)
         self.resize_cluster(expected_status=0)
         self.assertEqual([service.wait() for service in services[:2]], [2, 2])
         self.assertTrue((self.directory / "data/4/jobs.db").exists())
@@ -61,6 +69,33 @@ class ServiceResizeTest(ResizeCase):
         self.wait_for_healthy_count(3)
         self.run_json("solve", PARKING, "--config", "etc-0/cluster.toml")
         self.assert_jobs_survive(load)
+
+    def test_removed_services_with_empty_or_old_disks_form_no_cluster(self):
+        (self.directory / "data").mkdir()
+        services = [self.start_service(node_id) for node_id in range(3)]
+        self.wait_for_healthy_count(3)
+        self.run_json("solve", PARKING, "--config", self.config)
+        services[2].kill()  # Neither its store nor its file learns of the resize.
+        self.hosts.write_text(HOSTS[3])
+        self.resize_cluster(expected_status=3)
+        new_service = self.start_service(3)
+        self.wait_for_healthy_count(3)
+        self.resize_cluster(expected_status=3)
+        self.install_file(0)
+        message = self.resize_cluster(expected_status=3).stderr
+        self.assertIn("as the file of node 1 on 10.9.0.2, node 2 on 10.9.0.3", message)
+        self.run_json("solve", PARKING, "--config", self.config)
+        self.install_file(1)
+        self.resize_cluster(expected_status=0)
+        self.assertEqual([service.wait() for service in services[:2]], [2, 2])
+
+        new_service.kill()
+        for node_id in (0, 1):
+            shutil.rmtree(self.directory / f"data/{node_id}")
+        for node_id in range(3):
+            self.start_service(node_id)
+        stale_options = ("--config", "etc-2/cluster.toml", "--timeout", 5)
+        self.run_neroli("solve", PARKING, *stale_options, expected_status=3)
 
     def test_own_certificate_must_name_the_new_hosts(self):
         (self.directory / "data").mkdir()

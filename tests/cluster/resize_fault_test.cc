@@ -71,6 +71,7 @@ class ResizeRun {
       const auto& known = configurations_.try_emplace(current->get_epoch(), current).first->second;
       expect_true(*known == *current, "two configurations have one epoch");
       if (current->get_epoch() > newest_->get_epoch()) newest_ = current;
+      distribute_joint_file(*current);
     }
     return newest_->get_epoch();
   }
@@ -94,18 +95,26 @@ class ResizeRun {
            2 * std::ranges::count_if(ids, is_intact) > std::ssize(ids);
   }
 
-  // Nodes restart with stale files, so an earlier set of voters counts too: if all of it ran on
-  // old disks, that would be a restore. The rule is strict for departing nodes and small sets.
+  // Removed nodes do not count, although they restart with stale files.
   [[nodiscard]] bool may_lose_disk(NodeId id) const {
     const auto is_safe = [&](const auto& ids) { return has_intact_majority(ids, id); };
-    const auto is_safe_in_epoch = [&](const auto& entry) {
-      return std::ranges::all_of(entry.second->get_voter_sets(), [&](const auto& ids) {
-        return is_safe(ids) ||
-               (entry.second != newest_ && !newest_->is_departing(id) && ids.size() > 2);
-      });
-    };
-    return std::ranges::all_of(configurations_, is_safe_in_epoch) &&
+    return is_safe(newest_->list_ids_except(NodeChange::kJoins)) &&
+           is_safe(newest_->list_ids_except(NodeChange::kLeaves)) &&
            std::ranges::all_of(recent_targets_, is_safe);
+  }
+
+  // `cluster resize` ends the joint phase only once a majority of the old nodes has its file. No
+  // node gets any other file after its first.
+  void distribute_joint_file(const Configuration& configuration) {
+    if (configuration.get_phase() != ResizePhase::kJoint ||
+        configuration.get_epoch() <= joint_file_epoch_) {
+      return;
+    }
+    joint_file_epoch_ = configuration.get_epoch();
+    std::vector<NodeId> old_ids = configuration.list_ids_except(NodeChange::kJoins);
+    old_ids.resize((old_ids.size() / 2) + 1);
+    for (const NodeId id : old_ids)
+      simulator_.set_configuration_file(id, std::make_shared<Configuration>(configuration));
   }
 
   void inject_fault() {
@@ -173,7 +182,11 @@ class ResizeRun {
     recent_targets_.push_back(target_ids);
     start_joining_nodes();
     if (random_.draw_boolean(0.5)) submit_jobs_without_nodes(target_ids);
-    resizes_.emplace_back(simulator_, newest_, target_ids);
+    resizes_.emplace_back(simulator_, newest_, target_ids)
+        .set_step_hook([this](const Configuration& configuration) {
+          distribute_joint_file(configuration);
+          return true;
+        });
   }
 
   // Leaves jobs that a minority of the voters lacks, preferably of `target_ids`. Reads pause, so
@@ -295,6 +308,7 @@ class ResizeRun {
   std::list<ResizeOperator> resizes_;
   std::vector<std::vector<NodeId>> recent_targets_;
   std::uint32_t target_epoch_ = 0;
+  std::uint32_t joint_file_epoch_ = 0;
   NodeId next_id_ = 0;
   std::set<NodeId> started_ids_;
   std::set<NodeId> stale_ids_;  // They have lost records, and have not been healthy since.

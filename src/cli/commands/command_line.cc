@@ -550,7 +550,7 @@ class CommandLineParser {
     CLI::App& resize =
         add_command(parent, "resize", run_cluster_resize, "Add and remove nodes while jobs run");
     resize.add_flag("--no-launch", cluster.skips_launch,
-                    "Use no ssh: you start the new nodes, and then repeat the command");
+                    "Use no ssh: you take each step that it names, and repeat the command");
     add_credential_commands(parent);
     for (CLI::App* app : parent.get_subcommands(/*filter=*/nullptr)) {
       app->add_option("--dir", cluster.directory, "The cluster directory")->required();

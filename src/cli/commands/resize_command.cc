@@ -36,6 +36,14 @@ std::vector<NodeId> list_changed_ids(const ClusterConfig& config, NodeChange cha
   return ids;
 }
 
+std::string format_nodes(const ClusterConfig& config, const std::vector<NodeId>& node_ids) {
+  std::vector<std::string> names;
+  names.reserve(node_ids.size());
+  for (const NodeId id : node_ids)
+    names.push_back(fmt::format("node {} on {}", id, config.get_node(id).peer_address.host));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 // Takes a cluster through the phases of a resize. The cluster's configuration is the only state:
 // cluster.toml follows it after each step, so the command can be interrupted anywhere.
 class ResizeCommand {
@@ -111,6 +119,7 @@ class ResizeCommand {
     if (phase == ResizePhase::kJoint ||
         (phase == ResizePhase::kJoining && has_target(target_nodes)))
       start_joining_nodes();
+    if (phase == ResizePhase::kJoint) distribute_joint_file();
     const Clock::time_point deadline = Clock::now() + kPhaseTimeout;
     std::random_device random;
     while (true) {
@@ -215,11 +224,6 @@ class ResizeCommand {
     const bool is_joint = config.phase == ResizePhase::kJoint;
     if (!options_.skips_launch) {
       const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster_);
-      // The old hosts get a file that forbids a bootstrap, and the credentials of the new nodes.
-      if (cluster_.settings.uses_ssh) {
-        const auto old_ids = create_configuration(config)->list_ids_except(NodeChange::kJoins);
-        for (const LaunchFailure& failure : launcher->reload_nodes(old_ids)) print_warning(failure);
-      }
       const bool has_started =
           node_ids.empty() || report_failures(start_stopped_nodes(cluster_, *launcher, node_ids));
       cluster_.config = load_cluster_config(cluster_.directory / kClusterConfigFileName);
@@ -230,15 +234,46 @@ class ResizeCommand {
   }
 
   void require_running_nodes(const std::vector<NodeId>& node_ids) const {
-    std::vector<std::string> absent_nodes;
+    std::vector<NodeId> absent_ids;
     for (const NodeStatus& status : probe_nodes(get_config(), node_ids)) {
-      if (status.state != NodeState::kUnreachable) continue;
-      absent_nodes.push_back(fmt::format("node {} on {}", status.id,
-                                         get_config().get_node(status.id).peer_address.host));
+      if (status.state == NodeState::kUnreachable) absent_ids.push_back(status.id);
     }
-    if (absent_nodes.empty()) return;
+    if (absent_ids.empty()) return;
     throw client::UnavailableError(fmt::format("start {} with the files of {}",
-                                               fmt::join(absent_nodes, ", "), options_.directory));
+                                               format_nodes(get_config(), absent_ids),
+                                               options_.directory));
+  }
+
+  // Returns once a majority of the old nodes has this epoch's cluster.toml, or the epoch has risen.
+  // Every later start of an old majority then needs the new nodes too, whatever its stores hold.
+  // With earlier files, empty or old stores would look like a first start or a restore.
+  void distribute_joint_file() {
+    const std::uint32_t epoch = get_config().epoch;
+    const auto old_ids = create_configuration(get_config())->list_ids_except(NodeChange::kJoins);
+    if (cluster_.settings.uses_ssh && !options_.skips_launch) {
+      for (const LaunchFailure& failure : create_launcher(cluster_)->reload_nodes(old_ids))
+        print_warning(failure);
+    }
+    const Clock::time_point deadline = Clock::now() + kStepRetryTimeout;
+    while (get_config().epoch == epoch) {
+      std::vector<NodeId> current_ids;
+      std::vector<NodeId> pending_ids;
+      bool has_stale_file = false;
+      for (const NodeStatus& status : probe_nodes(get_config(), old_ids)) {
+        (status.file_epoch >= epoch ? current_ids : pending_ids).push_back(status.id);
+        has_stale_file |= status.file_epoch.value_or(epoch) < epoch;
+      }
+      if (is_majority(current_ids, old_ids)) return;
+      if (has_stale_file || Clock::now() > deadline) {
+        throw client::UnavailableError(fmt::format(
+            "install {} as the file of {}, without a restart. A majority of the old nodes must "
+            "have it, so that they can never start a second cluster",
+            (std::filesystem::path(options_.directory) / kClusterConfigFileName).string(),
+            format_nodes(get_config(), pending_ids)));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(kMaxStepDelayMilliseconds));
+      read_configuration();
+    }
   }
 
   const ClusterOptions& options_;
