@@ -13,12 +13,14 @@
 #include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/search_service.h"
+#include "jobs/job_record.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
 #include "node/descriptor_budget.h"
 #include "node/process.h"
 #include "storage/posix_file_system.h"
 #include "storage/sqlite_record_store.h"
+#include "storage/store_note.h"
 
 namespace neroli {
 namespace {
@@ -85,6 +87,14 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   return options;
 }
 
+// Exists on a host on which a node of this cluster has stopped after a resize, whatever happens to
+// its files. The secret distinguishes clusters whose cluster.toml has no nonce.
+StoreNote create_resize_note(const ClusterConfig& config) {
+  return {fmt::format("{:016x}:resized:{:016x}", config.cluster_id,
+                      compute_record_digest(read_peer_secret(config))),
+          "/"};
+}
+
 }  // namespace
 
 Node::Node(boost::asio::io_context& io_context, NodeOptions options)
@@ -107,6 +117,11 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   environment_.boot_id = random_generator_() | 1U;
   environment_.configuration = create_configuration(options_.config);
   environment_.may_bootstrap = options_.config.may_bootstrap;
+  if (environment_.may_bootstrap && options_.config.epoch == 0 && !options_.is_temporary &&
+      !create_resize_note(options_.config).read_bytes().empty()) {
+    spdlog::warn("cluster.toml predates a resize, so it implies `may_bootstrap = false`");
+    environment_.may_bootstrap = false;
+  }
   environment_.on_removal = [this] {
     is_removed_ = true;
     io_context_.stop();
@@ -154,6 +169,13 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
 Node::~Node() {
   shutdown_source_.request_stop();
   const std::jthread disk_watchdog = exit_if_disk_hangs(*file_system_);
+  if (is_removed_ || environment_.configuration->get_epoch() > 0) {
+    try {
+      create_resize_note(options_.config).write_bytes("resized");
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot record the resize in the kernel keyring: {}", error.what());
+    }
+  }
   for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
     executor->stop_threads();
   }

@@ -175,6 +175,21 @@ class LocalResizeTest(ResizeCase):
         )
         self.assertIn("has not caught up", refusal.stderr)
 
+    def test_wiped_nodes_with_a_file_from_before_the_first_start_form_no_cluster(self):
+        self.run_cluster("init", "--local", 3)
+        stale = shutil.copytree(self.config.parent, self.directory / "stale")
+        self.run_cluster("up", *NODE_RESOURCES)
+        self.run_cluster("resize", "--local", 1, "--base-port", self.select_base_port(1))
+        options = ("--config", stale / "cluster.toml")
+        for node_id in range(3):
+            directory = stale / f"node-{node_id}"
+            self.start_process(
+                "node", *options, "--id", node_id, "--data-dir", directory, *NODE_RESOURCES
+            )
+        time.sleep(1)
+        refusal = self.run_neroli("solve", PARKING, *options, "--timeout", 3, expected_status=3)
+        self.assertIn("has not caught up", refusal.stderr)
+
     def test_resized_cluster_starts_empty_only_on_request(self):
         self.start_cluster("main", 1)
         self.run_cluster("resize", "--local", 1, "--base-port", self.select_base_port(1))
