@@ -36,6 +36,7 @@ the true future work instead of a forecast 7%. The slowest member still takes 1.
 
 On real machines the tray went from 58.0 to 46.2 s on 64 × 1, together with the direct frames. An earlier pair with only a part of this change showed no gain.
 On one 32-core machine, `sliding-step-40g` went from 41.2 to 33.9 s on 32 × 1, and from 31.3 to 28.3 s on 4 × 8. These are single runs.
+Three runs on another one gave medians of 25.2 s on 1 × 32, as before, 34.8 s on 32 × 1 and 30.1 s on 4 × 8. The ratios are 1.38 and 1.19, and in the worst run 1.50 and 1.33.
 
 **Estimate for `stairwell-piece` on 600 such machines: 80 to 160 s,** if about 750 billion positions are reachable. The two traces extrapolate to 55 and 90 s.
 The tray took 1.0 to 1.6 times the model's time on 64 machines, and thin depths add about 15 s. Bytes are 70% of the mean member's time.

@@ -59,7 +59,10 @@ were last for 18 of 42 s, although they had less than the mean work. The grid al
   12% `malloc`, and 6% planning and cuts. With 32 threads on `sliding-step-2g`, planning takes 0.18 s, and waking threads 0.12. A prefetch of each
   run's index aims at the largest item, but its gain is below the noise. Disabling the allocator's fast bins gained nothing.
 
-## A side effect
+## Two faults that the simulator found
+
+A member of an incomplete grid measured its link delay also on links that it only receives on. Their delay stayed at the initial guess, so with few measured
+links it was retired as slow. It now measures only links that it sends on.
 
 A driver whose own frames stall named the same peer in each attempt, so it took more attempts to learn that three peers had failed it. A mesh had hidden that up to 64 nodes.
 It now names the peer that it has named least.
