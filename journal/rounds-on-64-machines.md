@@ -116,3 +116,16 @@ After the loss, it retired a machine without steal time, 2 s after the replay.
 | Probably, tasks that wait for a spill have a low share of processor time. Each retirement then causes more spills. | That share and the polls are ignored once a search has spilled. |
 
 **The second question.** Does the run keep its members with these changes?
+
+It did. Depth 85 began after 98 s. The machine was destroyed in depth 86, and **the job took 485 s**, with the earlier totals.
+
+| event | seconds |
+| --- | ---: |
+| The replay of 32 depths, on seven machines | 21 |
+| Depths 86 to 100 | 90; none took over 10 |
+| At depth 101, a live machine did not answer a ping. The disks, with about 22 GB each, had no newer checkpoint than that of depth 55, and too few output entries. The search returned there at once, although the machine rejoined it. | About 170 |
+
+Without that rollback, the run would have taken about 310 s. The fullest node had 20.1 GiB of memory and 19 GiB of disk. The slow member of the first measurement did not recur, and I did not find why this one was silent.
+
+The driver now waits for an absent node if over half of the search would otherwise be lost: an eighth of that time, from 2 to 30 s. In the simulator, a pause of 3 s beside full disks
+then repeats nothing, instead of a replay of 98%. That change has not run on separate machines. The silence timeout still does not grow after a false suspicion.

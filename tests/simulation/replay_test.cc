@@ -363,6 +363,24 @@ TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {
   EXPECT_GT(job.count_probes("engine.wait_for_holders"), 0);
 }
 
+TEST(ReplayTest, DriverWaitsForASilentNodeWhoseLossWouldCostManyDepths) {
+  RunningJob job(create_long_job_scenario(5, 1), 10);
+  // Neither a checkpoint nor an output entry is written from now on.
+  for (NodeId node_id = 0; node_id < 5; ++node_id) {
+    Disk& disk = job.simulator.get_disk(node_id);
+    disk.set_capacity(disk.get_used_bytes());
+  }
+  job.wait_for_depth(0, kLateDepth);
+  job.simulator.pause_node(2);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.wait_for_holders") > 0; }, 10s));
+  job.simulator.run_for(1s);
+  job.simulator.resume_node(2);
+  for (NodeId node_id = 0; node_id < 5; ++node_id)
+    job.simulator.get_disk(node_id).set_capacity(Disk::kUnlimitedCapacity);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.1);
+}
+
 TEST(ReplayTest, BurstOfCrashesCostsTwoRecoveries) {
   Scenario scenario = create_large_job_scenario(100, 1);
   scenario.options.work_duration = {5ms, 10ms, 0, 10ms};

@@ -152,18 +152,37 @@ double compute_replayed_share(const PlannedReplay& replay) {
   return static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
 }
 
+Duration get_elapsed_time(const wire::SearchState& state) {
+  return std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
+}
+
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return, and workers rarely do.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
                           double replayed_share) {
-  const std::chrono::microseconds search_time(
-      get_sum(state.counters(), kElapsedMicrosecondCounter));
-  const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
+  const auto replay_time = std::chrono::round<Duration>(get_elapsed_time(state) * replayed_share);
   const std::size_t width = state.width();
   if (have_all_restarted(input.replies) && input.members.size() < width)
     return std::min(replay_time, kMaxPowerLossDelay);
   return input.lacks_node && 3 * input.members.size() < 2 * width
              ? std::min(replay_time / 4, kMaxMassLossDelay)
+             : Duration();
+}
+
+// A silent node is often only busy. If most of the search must otherwise be repeated or replayed,
+// its runs are worth a wait in proportion to the time that they save.
+Duration choose_rollback_delay(const wire::SearchState& resumed_state, double replayed_share,
+                               const RecoveryInput& input) {
+  constexpr Duration kMinDelay = std::chrono::seconds(2);
+  constexpr Duration kMaxDelay = std::chrono::seconds(30);
+  constexpr int kLostTimePerDelay = 8;
+  const Duration search_time = get_elapsed_time(find_newest_state(input));
+  const Duration lost_time =
+      search_time -
+      std::chrono::round<Duration>(get_elapsed_time(resumed_state) * (1 - replayed_share));
+  const Duration delay = lost_time / kLostTimePerDelay;
+  return input.lacks_node && 2 * lost_time > search_time && delay >= kMinDelay
+             ? std::min(delay, kMaxDelay)
              : Duration();
 }
 
@@ -329,12 +348,16 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     plan.max_delay = choose_max_delay(*states.front().state, input,
                                       compute_replayed_share(states.front().replay));
     if (RestorableState* const chosen = choose_state(states, node.tuning)) {
+      plan.max_delay = std::max(
+          plan.max_delay,
+          choose_rollback_delay(*chosen->state, compute_replayed_share(chosen->replay), input));
       distribute_replay(*chosen->state, input, node, chosen->replay);
       complete_plan(*chosen->state, input, std::move(chosen->replay), node, plan);
       plan_evacuation(input, plan);
       return plan;
     }
   }
+  plan.max_delay = std::max(plan.max_delay, choose_rollback_delay({}, 0, input));
   plan.is_recovery = (input.has_started || get_sum(plan.counters, kExpandedCounter) > 0) &&
                      counts_recovery(input, plan, /*repeats_expansions=*/true);
   if (plan.is_recovery) add_sum(plan.counters, kRecoveryCounter, 1);
