@@ -15,6 +15,7 @@ describes the current release.
 | [Matrix bands](matrix-bands.md), [matrix density](matrix-density.md) | How do bit matrices hold trillions of positions, and why are they not faster? |
 | [Matrix sides](matrix-sides.md), [table spill](table-spill.md) | Which side does a band store, and where do tables go when memory is short? |
 | [Rule table](rule-table.md), [rule keys](rule-keys.md), [rule speed](rule-speed.md) | Where is a move defined, and what do thin walls, stops and groups cost? |
+| [Sliced groups](sliced-groups.md) | How are carried and pushed pieces moved in vectors? |
 | [Goal depth](goal-depth.md) | Must the last depth of a solution be expanded? |
 | [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
 | [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |
@@ -31,6 +32,7 @@ describes the current release.
 | [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
+| [Direct frames](direct-frames.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
 | [Job bursts](job-bursts.md) | Why were a hundred jobs slow on 600 machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Search phases](search-phases.md) | How does one engine run several kinds of search? |
@@ -63,10 +65,13 @@ describes the current release.
 | [Peer health](peer-health.md) | When is a silent node dead? |
 | [Promise check](promise-check-0.4.0.md) | Do recorded histories under faults keep the promises? |
 | [Replay](replay.md) | How does a failure cost only what it lost? |
+| [Streamed replay](streamed-replay.md), [rented workers](rented-workers.md) | Which recovery is cheapest, and where do copies survive? |
+| [Leaving within a step](leaving-within-a-step.md), [sequential spill](sequential-spill.md) | What if a depth takes minutes, or exceeds the memory and the disk? |
 | [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
 | [Store notes](store-notes.md) | What shows that a store was not rolled back? |
 | [Roles](roles.md), [deletion](deletion.md) | Who sees a job, and how does it leave every file? |
+| [Resizing](resizing.md) | How do the voters change while jobs run? |
 | [One data directory](one-data-directory.md) | Which store does a node start, and which process does a command signal? |
 
 ## Checks
@@ -78,6 +83,7 @@ describes the current release.
 | [Promise check](promise-check.md), [on separate machines](separate-machines-check.md) | Do real processes keep the guarantees? |
 | [Cuts and lookaheads](cut-and-lookahead-check.md), [analyses and rule keys](design-check.md) | What did faults and a second solver that were aimed at them find? |
 | [Late changes](late-changes-check.md) | Did changes that only their authors had tested hold? |
+| [Privacy](privacy-check.md) | Do roles and deletions hold under faults? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
 | [Deployment](deployment.md) | How are containers, ARM and the Python client checked? |
 | [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
