@@ -178,6 +178,7 @@ class LocalResizeTest(ResizeCase):
     def test_wiped_nodes_with_a_file_from_before_the_first_start_form_no_cluster(self):
         self.run_cluster("init", "--local", 3)
         stale = shutil.copytree(self.config.parent, self.directory / "stale")
+        self.addCleanup(self.run_cluster, "down")
         self.run_cluster("up", *NODE_RESOURCES)
         self.run_cluster("resize", "--local", 1, "--base-port", self.select_base_port(1))
         options = ("--config", stale / "cluster.toml")
