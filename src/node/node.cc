@@ -119,7 +119,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   environment_.may_bootstrap = options_.config.may_bootstrap;
   if (environment_.may_bootstrap && options_.config.epoch == 0 && !options_.is_temporary &&
       !create_resize_note(options_.config).read_bytes().empty()) {
-    spdlog::warn("cluster.toml predates a resize, so it implies `may_bootstrap = false`");
+    spdlog::warn(
+        "cluster.toml predates a resize that this host has seen, so it implies `may_bootstrap = "
+        "false`; use the current file, or create a new cluster with `neroli cluster init`");
     environment_.may_bootstrap = false;
   }
   environment_.on_removal = [this] {
