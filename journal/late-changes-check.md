@@ -65,3 +65,18 @@ A removal that exceeded `max_seconds` reported "the search needs more than max_s
 
 Only five fields of `SearchTuning` are, all of them overrides for tests, and their comment now says so. No constant disables a mechanism. The two environment
 variables that `src/` reads name the configuration file and mark a launched node. `shrinks_sent_records` follows from the addresses.
+
+## The last changes before 0.5.0
+
+Another model that had written none of them read these commits. Each case ran once, on loopback or in the simulator. None lost a job or gave a wrong answer.
+
+| change | method | verdict |
+| --- | --- | --- |
+| The joint `cluster.toml`, dce06c37 | Moves with an old node down, and after kills of the command in `joining` and `leaving`. With `--no-launch`, a stop in `joint`, and then one old node dead, one restarted and one paused for 5 s. | Each finished and kept its job. Ssh and Kubernetes were not run. By reading, one stale file beside a node that has not yet learned of `joint` gives a needless exit status 3, which a repetition clears. |
+| Its tests | Reading | As strict. `ResizeFaultTest` gives the joint file to the smallest majority, and now also loses disks of removed nodes. `resize_services_test.py` only gains steps and assertions. |
+| The note of a resize, f06f8ed9 and e328ff86 | After a resize: a new cluster in the same directory and on the same ports, `solve --nodes 3`, and a copy of the directory from `cluster init` | The first two work. **The copy, which has the same nonce and secret, cannot start a new cluster while the host keeps the note.** That is the design, but `cluster up` only reports "catching up" (stopped after 70 s), and the log advises removing a line that the file lacks. The warning before it now names the remedy. |
+| The history checker, 6f3618f5 | Reading, and its 37 tests | Only stricter. An isolation's start is taken after the links are cut, and is compared with the start of the first delete request, so no legal history fails. |
+| Stragglers, e4e635ae | Reading, and the tests | It affects only speed. The changed assertion follows the new rule, and pins both sides of the threshold. After one spill, a member that lacks processor time stays unless its threads are 4 times slower. |
+| The wait for a silent node, b20b7cd4 | Seven simulated nodes with full disks lose one for good. In six more runs, one of the others stops 1 s into the wait. | All exact. The wait took 6.7 s, and ends once per driver: a new driver starts it again (9.0 s), so the 60 s of `LIVENESS` allow for only one change of driver at the maximum of 30 s. **A stop does not end the wait**: the stops took 27 to 36 s, with the replay's `handover_timeout`. The node's timer still ends a stop after 60 s, possibly before its evacuation. A node that has long been absent also causes the wait. |
+| Addresses in the hello, 3ac0ce0a | Reading, and the tests of frames | Sound. The search for the space starts behind the fixed fields, so it also rejects a short hello. Only `/v1/cluster` uses the addresses. |
+| `tcp_network_test.cc`, 2f59feb4 | Reading | Justified: `docs/wire-protocol.md` accepts an unknown sender, and the new assertion rejects a wrong receiver. That file does not assert the acceptance. |
