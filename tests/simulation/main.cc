@@ -10,6 +10,7 @@
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/simulation/aimed_faults.h"
 #include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/combined_faults.h"
 #include "tests/simulation/diverged_attempts.h"
 #include "tests/simulation/representation_check.h"
 #include "tests/simulation/seed_run.h"
@@ -88,6 +89,7 @@ int run_program(int argument_count, char** arguments) {
         std::tuple("--matrices", &check_random_matrices, "bit matrices"),
         std::tuple("--aimed", &check_aimed_faults, "matrices with faults near cuts and seeds"),
         std::tuple("--stops", &check_planned_stops, "searches whose machines get SIGTERM"),
+        std::tuple("--combined", &check_combined_faults, "searches under overlapping faults"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
         std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
         std::tuple("--rules", &check_random_rules, "thin walls, stops and groups"),

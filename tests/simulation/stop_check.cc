@@ -3,56 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <map>
 #include <stdexcept>
 
-#include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/simulation/aimed_faults.h"
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/search_kind.h"
 
 namespace neroli::simulation {
 namespace {
-
-enum class SearchKind : std::uint8_t {
-  kPositions,
-  kConversion,
-  kMatrices,
-  kBounded,
-  kLabels,
-  kWeighted
-};
-constexpr std::uint64_t kSearchKindCount = 6;
-constexpr std::uint64_t kSeedsPerPuzzle = 16;
-
-SearchKind get_search_kind(std::uint64_t seed) {
-  return static_cast<SearchKind>(seed / kSeedsPerPuzzle % kSearchKindCount);
-}
-
-const AimedPuzzle& get_stop_puzzle(std::uint64_t seed) {
-  const SearchKind kind = get_search_kind(seed);
-  if (kind != SearchKind::kLabels && kind != SearchKind::kWeighted) return get_aimed_puzzle(seed);
-  static std::map<std::uint64_t, AimedPuzzle> puzzles;
-  const auto [entry, is_new] = puzzles.try_emplace(seed / kSeedsPerPuzzle);
-  AimedPuzzle& aimed = entry->second;
-  if (!is_new) return aimed;
-  aimed.puzzle = kind == SearchKind::kLabels ? generate_random_lot(entry->first)
-                                             : generate_weighted_puzzle(entry->first);
-  aimed.solved = solve_puzzle("stopped", aimed.puzzle);
-  return aimed;
-}
-
-void apply_search_kind(SearchKind kind, const Puzzle& puzzle, Random& random, SearchTuning& tuning,
-                       JobOptions& options) {
-  if (kind != SearchKind::kConversion) tuning.conversion_depth.reset();
-  options.representation = RepresentationKind::kAuto;
-  if (kind == SearchKind::kPositions) options.representation = RepresentationKind::kPositions;
-  if (kind == SearchKind::kMatrices) options.representation = RepresentationKind::kMatrices;
-  if (kind == SearchKind::kLabels) options.representation = RepresentationKind::kLabels;
-  if (kind != SearchKind::kBounded || puzzle.goals.empty()) return;
-  draw_bounded_tuning(random, tuning);
-  options = {.solution_only = true};
-  if (random.draw_boolean(0.5)) options.method = SearchMethod::kBounded;
-}
 
 class StopSequence {
  public:
@@ -125,13 +83,13 @@ class StopSequence {
 }  // namespace
 
 RepresentationCheck check_planned_stops(std::uint64_t seed) {
-  const AimedPuzzle& aimed = get_stop_puzzle(seed);
+  const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
   const PuzzleResult& result = aimed.solved.result;
   const bool has_crashes = seed % 2 == 1;
   Random random(~seed);
   Scenario scenario = draw_aimed_scenario(random, result);
   JobOptions options = draw_aimed_options(random, aimed);
-  apply_search_kind(get_search_kind(seed), aimed.puzzle, random, scenario.tuning, options);
+  apply_search_kind(seed, random, scenario.tuning, options);
   scenario.tuning.interruption_delay = draw_log_uniform(random, 1ms, 100ms);
   if (random.draw_boolean(has_crashes ? 0.7 : 0.3))
     scenario.tuning.handover_timeout = draw_log_uniform(random, 10ms, 300ms);

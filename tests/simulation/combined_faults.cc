@@ -1,0 +1,275 @@
+#include "tests/simulation/combined_faults.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <stdexcept>
+
+#include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/search_kind.h"
+
+namespace neroli::simulation {
+namespace {
+
+// The first two are graceful.
+enum class CombinedFault : std::uint8_t {
+  kStop,
+  kStraggler,
+  kCrash,
+  kWipe,
+  kWorkerLoss,
+  kShortDisk,
+  kPause,
+  kPartition,
+  kLinkCut,
+  kPowerLoss,
+  kFileDamage,
+  kHungDisk
+};
+
+constexpr std::array kTriggerProbes = {
+    "engine.interrupt_step",          "engine.continue_step",
+    "engine.finish_continuation",     "engine.evacuate_entry",
+    "engine.start_replay",            "engine.replay_continuation",
+    "engine.replay_interrupted_step", "engine.collect_later_batch",
+    "engine.compact_candidates",      "engine.direct_frame",
+    "engine.retire_member",           "engine.reuse_cached_tasks",
+    "engine.cut_step",                "engine.sealed_lookahead",
+    "engine.checkpoint_confirmed",    "engine.postpone_checkpoint",
+    "engine.convert_representation",  "engine.recovery"};
+
+Scenario draw_combined_scenario(Random& random, const PuzzleResult& result) {
+  Scenario scenario = draw_aimed_scenario(random, result);
+  SimulatorOptions& options = scenario.options;
+  options.node_count = std::max<std::size_t>(options.node_count, 3);
+  if (random.draw_boolean(0.04)) options.node_count = random.draw_integer(33, 40);
+  options.worker_count =
+      random.draw_boolean(0.4) ? random.draw_integer(0, options.node_count - 3) : 0;
+  options.message_latency.outlier_probability = random.draw_element(std::array{0.01, 0.1});
+  SearchTuning& tuning = scenario.tuning;
+  tuning.max_mesh_size = random.draw_element(std::array{4, 32});
+  if (random.draw_boolean(0.5)) tuning.run_memory_bytes = draw_log_uniform(random, 100, 20'000);
+  if (random.draw_boolean(0.7)) tuning.min_monitored_position_count = 1;
+  tuning.driver_straggler_timeout = tuning.straggler_timeout * 2;
+  tuning.interruption_delay = draw_log_uniform(random, 100us, 100ms);
+  if (random.draw_boolean(0.4)) tuning.handover_timeout = draw_log_uniform(random, 10ms, 300ms);
+  return scenario;
+}
+
+std::string find_wrong_progress(const SolvedPuzzle& solved, const SearchProgress& progress) {
+  const auto& counts = progress.depth_histogram;
+  if (std::ranges::mismatch(counts, solved.result.depth_histogram).in1 != counts.end())
+    return fmt::format("the progress has a wrong depth_histogram={}", counts);
+  return find_wrong_solution_bound(solved, progress);
+}
+
+class CombinedFaults {
+ public:
+  CombinedFaults(LargeJob& job, Random& random) : cluster_(job.cluster), random_(random) {}
+
+  // Returns a few events after one of three drawn probes, or at a timeout.
+  void wait_for_trigger() {
+    const std::array names = {random_.draw_element(kTriggerProbes),
+                              random_.draw_element(kTriggerProbes),
+                              random_.draw_element(kTriggerProbes)};
+    const auto count_probes = [&] {
+      auto counts = get_probe_counts();
+      return counts[names[0]] + counts[names[1]] + counts[names[2]];
+    };
+    constexpr std::uint64_t kEventsPerTest = 8;
+    const std::uint64_t end_count = count_probes() + draw_log_uniform(random_, 1, 4);
+    simulator_.run_until(
+        [&] {
+          return simulator_.get_event_count() % kEventsPerTest == 0 && count_probes() >= end_count;
+        },
+        draw_log_uniform(random_, 50ms, 4s));
+    const std::uint64_t event_count =
+        simulator_.get_event_count() + draw_log_uniform(random_, 1, 256) - 1;
+    simulator_.run_until([&] { return simulator_.get_event_count() >= event_count; }, 1s);
+  }
+
+  void inject_fault(CombinedFault fault) {
+    const NodeId node_id = draw_node_id();
+    const Duration duration = draw_log_uniform(random_, 1ms, 16s);
+    if (!cluster_.is_responsive(node_id)) return;
+    spdlog::info("FAULT: kind={} node_id={} for {} ms", static_cast<int>(fault), node_id,
+                 duration / 1ms);
+    switch (fault) {
+      case CombinedFault::kStop:
+        return stop_machine(node_id);
+      case CombinedFault::kStraggler:
+        simulator_.slow_down_compute(node_id, draw_log_uniform(random_, 4, 64));
+        return simulator_.schedule_action(
+            duration, [this, node_id] { simulator_.slow_down_compute(node_id, 1); });
+      case CombinedFault::kHungDisk:
+        return simulator_.block_executor(node_id, ExecutorKind::kFile, 2 * duration);
+      case CombinedFault::kFileDamage:
+        if (node_id != 0) simulator_.get_disk(node_id).damage_random_file(random_);
+        return;
+      case CombinedFault::kShortDisk:
+        return limit_disk(node_id, duration);
+      case CombinedFault::kPause:
+        simulator_.pause_node(node_id);
+        return simulator_.schedule_action(duration / 4,
+                                          [this, node_id] { simulator_.resume_node(node_id); });
+      case CombinedFault::kPartition:
+        simulator_.get_network().partition_nodes(draw_side(node_id));
+        break;
+      case CombinedFault::kLinkCut:
+        if (const NodeId peer_id = draw_node_id(); peer_id != node_id)
+          simulator_.get_network().set_link_state(node_id, peer_id, LinkState::kSilent);
+        break;
+      case CombinedFault::kWorkerLoss:
+        for (NodeId id = cluster_.get_node_count(); id < machine_count_; ++id) wipe_machine(id);
+        break;
+      case CombinedFault::kPowerLoss:
+        for (NodeId id = 0; id < machine_count_; ++id) simulator_.power_off_node(id);
+        stop_deadlines_.clear();
+        break;
+      case CombinedFault::kWipe:
+        wipe_machine(node_id);
+        break;
+      case CombinedFault::kCrash:
+        simulator_.crash_node(node_id);
+        stop_deadlines_.erase(node_id);
+    }
+    simulator_.schedule_action(duration, [this] {
+      simulator_.get_network().heal_links();
+      for (NodeId id = 0; id < machine_count_; ++id) simulator_.start_node(id);
+    });
+  }
+
+  // Throws std::runtime_error if a stop exceeds its deadline.
+  void wait_for_stops() {
+    const auto is_late = [&](const auto& entry) { return simulator_.get_time() > entry.second; };
+    simulator_.run_until(
+        [&] { return stop_deadlines_.empty() || std::ranges::any_of(stop_deadlines_, is_late); },
+        2min);
+    if (!stop_deadlines_.empty())
+      throw std::runtime_error(fmt::format("node {} has not stopped", stop_deadlines_.begin()->first));
+  }
+
+ private:
+  NodeId draw_node_id() { return random_.draw_integer(0, machine_count_ - 1); }
+
+  std::vector<NodeId> draw_side(NodeId node_id) {
+    const double probability = random_.draw_element(std::array{0.0, 0.4});
+    std::vector<NodeId> side;
+    for (NodeId id = 0; id < machine_count_; ++id) {
+      if (id == node_id || random_.draw_boolean(probability)) side.push_back(id);
+    }
+    return side;
+  }
+
+  void wipe_machine(NodeId node_id) {
+    simulator_.crash_node(node_id);
+    simulator_.get_disk(node_id).restore_snapshot({});
+    stop_deadlines_.erase(node_id);
+  }
+
+  // Node 0 keeps its disk, so the job may not fail for capacity.
+  void limit_disk(NodeId node_id, Duration duration) {
+    if (node_id == 0) return;
+    Disk& disk = simulator_.get_disk(node_id);
+    disk.set_capacity(disk.get_used_bytes() + draw_log_uniform(random_, 1, 200'000));
+    simulator_.schedule_action(duration, [&disk] { disk.set_capacity(Disk::kUnlimitedCapacity); });
+  }
+
+  void stop_machine(NodeId node_id) {
+    constexpr Duration kMaxStopTime = 65s;  // A pause can delay the timeout of 60 s.
+    if (!stop_deadlines_.emplace(node_id, simulator_.get_time() + kMaxStopTime).second) return;
+    cluster_.hand_over_searches(node_id, [this, node_id, is_wiped = random_.draw_boolean(0.4)] {
+      simulator_.schedule_action({}, [this, node_id, is_wiped] {
+        stop_deadlines_.erase(node_id);
+        if (is_wiped && stop_deadlines_.empty()) wipe_machine(node_id);
+        simulator_.restart_node(node_id);
+      });
+    });
+  }
+
+  Cluster& cluster_;
+  Random& random_;
+  Simulator& simulator_ = cluster_.simulator;
+  std::size_t machine_count_ = simulator_.get_node_count();
+  std::map<NodeId, Duration> stop_deadlines_;
+};
+
+}  // namespace
+
+RepresentationCheck check_combined_faults(std::uint64_t seed) {
+  const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
+  const PuzzleResult& result = aimed.solved.result;
+  const bool is_graceful = seed % 4 == 0;
+  Random random(seed * 3);
+  Scenario scenario = draw_combined_scenario(random, result);
+  JobOptions options = draw_aimed_options(random, aimed);
+  apply_search_kind(seed, random, scenario.tuning, options);
+  // Each driver then has another history.
+  for (NodeId node_id = 1; scenario.tuning.conversion_depth && node_id < 3; ++node_id)
+    scenario.conversion_depths[node_id] = random.draw_integer(0, result.depth_histogram.size());
+  std::vector<CombinedFault> kinds{CombinedFault::kStop, CombinedFault::kStraggler};
+  if (!is_graceful) kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kWipe});
+  for (std::uint64_t count = is_graceful ? 0 : random.draw_integer(1, 4); count > 0; --count) {
+    kinds.push_back(static_cast<CombinedFault>(
+        random.draw_integer(0, static_cast<std::uint64_t>(CombinedFault::kHungDisk))));
+  }
+  auto earlier_counts = get_probe_counts();
+  const auto has_reached = [&](const std::string& probe) {
+    return get_probe_counts()[probe] > earlier_counts[probe];
+  };
+  try {
+    LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
+    CombinedFaults faults(job, random);
+    const std::string job_id = job.submit_job(0, options);
+    std::string difference;
+    const auto wait_for_depth = [&](std::uint64_t depth) {
+      return job.wait_for_job(0, [&](const Job& shown) {
+        if (!shown.progress || shown.has_ended()) return shown.has_ended();
+        if (difference.empty()) difference = find_wrong_progress(aimed.solved, *shown.progress);
+        return shown.progress->lower_bound > depth ||
+               shown.progress->depth_histogram.size() > depth;
+      });
+    };
+    const std::uint64_t depth_count = result.depth_histogram.size();
+    const std::uint64_t goal_depth = std::max<std::uint64_t>(result.optimal_moves.value_or(0), 3);
+    wait_for_depth(random.draw_boolean(0.3) ? goal_depth - 3 : random.draw_integer(0, depth_count / 2));
+    // A second job takes machines away from the first.
+    const JobOptions second_options{.find_hardest_start = true, .force = true};
+    std::string second_id;
+    if (random.draw_boolean(0.25))
+      second_id = job.submit_job(1, second_options, random.draw_boolean(0.5) ? JobPriority::kHigh : JobPriority::kNormal);
+    job.select_job(job_id);
+    for (std::uint64_t count = random.draw_integer(2, 20); count > 0; --count) {
+      faults.inject_fault(random.draw_element(kinds));
+      faults.wait_for_trigger();
+    }
+    faults.wait_for_stops();
+    job.cluster.simulator.run_until([&] { return job.cluster.is_responsive(0); }, 1min);
+    const Job ended = wait_for_depth(UINT64_MAX);
+    if (!ended.outcome)
+      return {ended.error.starts_with("representation=labels allows") ? "" : ended.error, ""};
+    difference += compare_aimed_outcome(*ended.outcome, aimed, options);
+    job.select_job(second_id);
+    if (!second_id.empty()) {
+      const Job second = job.wait_for_end(0);
+      if (!second.outcome) return {second.error, difference};
+      difference += compare_aimed_outcome(*second.outcome, aimed, second_options);
+    }
+    if (has_reached("engine.digest_mismatch")) difference += "a digest differs";
+    if (has_reached("engine.stalled_attempt")) difference += "an attempt has stalled";
+    const SearchStatistics& statistics = ended.outcome->statistics;
+    if (is_graceful && statistics.recoveries == 0 && !options.solution_only &&
+        !options.find_hardest_start && !options.analyze &&
+        statistics.positions_expanded != result.reachable_positions)
+      difference += fmt::format("positions_expanded={} without a recovery, expected {}",
+                                statistics.positions_expanded, result.reachable_positions);
+    return {"", difference};
+  } catch (const std::runtime_error& error) {
+    return {error.what(), ""};
+  }
+}
+
+}  // namespace neroli::simulation
