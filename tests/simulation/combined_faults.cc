@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/routed_run_loss.h"
 #include "tests/simulation/search_kind.h"
 
 namespace neroli::simulation {
@@ -27,7 +28,8 @@ enum class CombinedFault : std::uint8_t {
   kLinkCut,
   kPowerLoss,
   kFileDamage,
-  kHungDisk
+  kHungDisk,
+  kVanishedRun  // As only a bug or faulty memory does.
 };
 
 constexpr std::array kTriggerProbes = {
@@ -45,10 +47,12 @@ Scenario draw_combined_scenario(Random& random, const PuzzleResult& result) {
   Scenario scenario = draw_aimed_scenario(random, result);
   SimulatorOptions& options = scenario.options;
   options.node_count = std::max<std::size_t>(options.node_count, 3);
-  if (random.draw_boolean(0.04)) options.node_count = random.draw_integer(33, 40);
+  if (random.draw_boolean(getenv("BIG") ? 1 : 0.04)) options.node_count = random.draw_integer(33, 40);
   options.worker_count =
       random.draw_boolean(0.4) ? random.draw_integer(0, options.node_count - 3) : 0;
   options.message_latency.outlier_probability = random.draw_element(std::array{0.01, 0.1});
+  if (random.draw_boolean(0.3)) options.link_time_per_byte = draw_log_uniform(random, 10ns, 1us);
+  if (random.draw_boolean(0.3)) options.disk_time_per_byte = draw_log_uniform(random, 10ns, 10us);
   SearchTuning& tuning = scenario.tuning;
   tuning.max_mesh_size = random.draw_element(std::array{4, 32});
   if (random.draw_boolean(0.5)) tuning.run_memory_bytes = draw_log_uniform(random, 100, 20'000);
@@ -109,6 +113,11 @@ class CombinedFaults {
       case CombinedFault::kFileDamage:
         if (node_id != 0) simulator_.get_disk(node_id).damage_random_file(random_);
         return;
+      case CombinedFault::kVanishedRun:
+        return simulator_.get_network().set_message_hook([is_done = false](Message& message) mutable {
+          is_done = is_done || (message.channel == Channel::kSearchData && divert_routed_run(message.payload));
+          return MessageAction{};
+        });
       case CombinedFault::kShortDisk:
         return limit_disk(node_id, duration);
       case CombinedFault::kPause:
@@ -147,10 +156,12 @@ class CombinedFaults {
     const auto is_late = [&](const auto& entry) { return simulator_.get_time() > entry.second; };
     simulator_.run_until(
         [&] { return stop_deadlines_.empty() || std::ranges::any_of(stop_deadlines_, is_late); },
-        2min);
+        1h);
     if (!stop_deadlines_.empty())
       throw std::runtime_error(fmt::format("node {} has not stopped", stop_deadlines_.begin()->first));
   }
+
+  [[nodiscard]] bool has_overlapping_stops() const { return has_overlapping_stops_; }
 
  private:
   NodeId draw_node_id() { return random_.draw_integer(0, machine_count_ - 1); }
@@ -179,8 +190,10 @@ class CombinedFaults {
   }
 
   void stop_machine(NodeId node_id) {
-    constexpr Duration kMaxStopTime = 65s;  // A pause can delay the timeout of 60 s.
+    // A handover can have thousands of tiny tasks, each as long as a large one.
+    constexpr Duration kMaxStopTime = 10min;
     if (!stop_deadlines_.emplace(node_id, simulator_.get_time() + kMaxStopTime).second) return;
+    has_overlapping_stops_ |= stop_deadlines_.size() > 1;
     cluster_.hand_over_searches(node_id, [this, node_id, is_wiped = random_.draw_boolean(0.4)] {
       simulator_.schedule_action({}, [this, node_id, is_wiped] {
         stop_deadlines_.erase(node_id);
@@ -195,6 +208,7 @@ class CombinedFaults {
   Simulator& simulator_ = cluster_.simulator;
   std::size_t machine_count_ = simulator_.get_node_count();
   std::map<NodeId, Duration> stop_deadlines_;
+  bool has_overlapping_stops_ = false;
 };
 
 }  // namespace
@@ -207,8 +221,11 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
   Scenario scenario = draw_combined_scenario(random, result);
   JobOptions options = draw_aimed_options(random, aimed);
   apply_search_kind(seed, random, scenario.tuning, options);
+  // Slow tasks leave time for a fault in almost every step, including the goal's.
+  const bool is_dense = seed % 3 == 0 && scenario.options.node_count < 10;
+  if (is_dense) scenario.options.work_duration = {50ms, 300ms, 0, 300ms};
   // Each driver then has another history.
-  for (NodeId node_id = 1; scenario.tuning.conversion_depth && node_id < 3; ++node_id)
+  for (NodeId node_id = 1; !is_graceful && scenario.tuning.conversion_depth && node_id < 3; ++node_id)
     scenario.conversion_depths[node_id] = random.draw_integer(0, result.depth_histogram.size());
   std::vector<CombinedFault> kinds{CombinedFault::kStop, CombinedFault::kStraggler};
   if (!is_graceful) kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kWipe});
@@ -216,6 +233,8 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
     kinds.push_back(static_cast<CombinedFault>(
         random.draw_integer(0, static_cast<std::uint64_t>(CombinedFault::kHungDisk))));
   }
+  const bool loses_runs = seed % 8 == 4;
+  if (loses_runs) kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kVanishedRun});
   auto earlier_counts = get_probe_counts();
   const auto has_reached = [&](const std::string& probe) {
     return get_probe_counts()[probe] > earlier_counts[probe];
@@ -223,6 +242,8 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
   try {
     LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     CombinedFaults faults(job, random);
+    if (!is_graceful && scenario.tuning.run_memory_bytes && random.draw_boolean(0.5))
+      job.cluster.simulator.get_disk(2).set_capacity(draw_log_uniform(random, 2000, 100'000));
     const std::string job_id = job.submit_job(0, options);
     std::string difference;
     const auto wait_for_depth = [&](std::uint64_t depth) {
@@ -242,9 +263,10 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
     if (random.draw_boolean(0.25))
       second_id = job.submit_job(1, second_options, random.draw_boolean(0.5) ? JobPriority::kHigh : JobPriority::kNormal);
     job.select_job(job_id);
-    for (std::uint64_t count = random.draw_integer(2, 20); count > 0; --count) {
+    for (std::uint64_t count = is_dense ? 100 : random.draw_integer(2, 20); count > 0; --count) {
       faults.inject_fault(random.draw_element(kinds));
       faults.wait_for_trigger();
+      if (is_dense && random.draw_boolean(0.8)) faults.wait_for_stops();
     }
     faults.wait_for_stops();
     job.cluster.simulator.run_until([&] { return job.cluster.is_responsive(0); }, 1min);
@@ -258,9 +280,12 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
       if (!second.outcome) return {second.error, difference};
       difference += compare_aimed_outcome(*second.outcome, aimed, second_options);
     }
-    if (has_reached("engine.digest_mismatch")) difference += "a digest differs";
+    if (!loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
     if (has_reached("engine.stalled_attempt")) difference += "an attempt has stalled";
     const SearchStatistics& statistics = ended.outcome->statistics;
+    if (is_graceful && !loses_runs && statistics.recoveries > 0 && !faults.has_overlapping_stops() &&
+        !has_reached("engine.abandon_small_search") && !has_reached("engine.handover_timeout"))
+      difference += "a stop or a straggler has counted as a recovery";
     if (is_graceful && statistics.recoveries == 0 && !options.solution_only &&
         !options.find_hardest_start && !options.analyze &&
         statistics.positions_expanded != result.reachable_positions)

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/protocol/search_history.h"
 #include "puzzle/canonical_form.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 
@@ -25,6 +26,50 @@ TEST(SearchStateTest, RoundMustReadTheExpectedKeysOfEveryRole) {
     EXPECT_THROW(advance_state(failed_state, summary, 1, context), CorruptDataError);
     add_digest(*summary.mutable_read_digests(), role, digest);
     EXPECT_NO_THROW(advance_state(state, summary, 1, context));
+  }
+}
+
+// No digest covers these results.
+TEST(SearchStateTest, ContinuationKeepsTheResultsOfTheInterruptedSteps) {
+  wire::Invite invite;
+  invite.set_canonical_puzzle(serialize_puzzle(generate_random_puzzle(1)));
+  const AttemptContext context({}, "job", invite);
+  wire::RoundSummary results;
+  add_sum(*results.mutable_counters(), kExpandedRecordCounter, 5);
+  add_sum(*results.mutable_counters(), kGoalCounter, 2);
+  add_depth_count(results, 0, 5);
+  add_selected_keys(results, context.space->get_start_key(), 2);
+  results.mutable_component_sums()->Resize(3, 9);
+  results.set_unfinished_depth_count(1);
+  results.set_min_pruned_length(7);
+  wire::RoundSummary interruption;
+  append_interval(*interruption.mutable_unfinished_intervals(), {10, 19}, 0);
+  wire::RoundSummary interrupted_results = results;
+  merge_summary(interrupted_results, interruption);
+
+  for (const wire::PhaseKind kind : {wire::PHASE_KIND_ENUMERATION, wire::PHASE_KIND_BOUNDED}) {
+    const auto run_depth = [&](const std::vector<wire::RoundSummary>& summaries) {
+      wire::SearchState state;
+      state.mutable_phase()->set_kind(kind);
+      state.mutable_bound_progress()->set_max_phase_work(UINT64_MAX);
+      state.set_action(wire::ROUND_ACTION_STEP);
+      record_step(state);
+      for (const wire::RoundSummary& summary : summaries) {
+        EXPECT_EQ(state.depth(), 0);
+        state.clear_suspension();
+        advance_state(state, summary, 1, context);
+      }
+      EXPECT_EQ(state.depth(), 1);
+      state.clear_step();
+      state.clear_round();
+      state.clear_step_spans();
+      state.clear_expected_digests();
+      return state.DebugString();
+    };
+    const std::string expected = run_depth({results});
+    EXPECT_EQ(run_depth({interrupted_results, {}}), expected);
+    EXPECT_EQ(run_depth({interrupted_results, interruption, {}}), expected);
+    EXPECT_EQ(run_depth({interruption, results}), expected);
   }
 }
 

@@ -72,6 +72,24 @@ TEST(SearchHistoryTest, IdDependsOnTheActionTheBranchAndTheEarlierSteps) {
   EXPECT_NE(compute_id(0, action, 0), compute_id(kWeightedPositions.encode_id(), action, 0));
 }
 
+TEST(SearchHistoryTest, UnfinishedIntervalsEnterTheIdsOfTheOutputAndOfLaterSteps) {
+  std::set<std::uint64_t> input_ids;
+  std::set<std::uint64_t> output_ids;
+  std::set<std::uint64_t> later_ids;
+  for (const IntervalSet& unfinished : {IntervalSet(), IntervalSet{{0, 9}}, IntervalSet{{0, 19}}}) {
+    wire::SearchState state = create_state_at_step_five();
+    state.set_step(6);
+    if (!unfinished.empty()) record_continuation(state, unfinished);
+    append_steps(state, wire::ROUND_ACTION_STEP, 0, 1);
+    input_ids.insert(get_entry_history_id(state, wire::ENTRY_KIND_SNAPSHOT, 5));
+    output_ids.insert(get_entry_history_id(state, wire::ENTRY_KIND_OUTPUT, 5));
+    for (const std::uint64_t step : {6, 7}) later_ids.insert(get_history_id(state, step));
+  }
+  EXPECT_EQ(input_ids.size(), 1);
+  EXPECT_EQ(output_ids.size(), 3);
+  EXPECT_EQ(later_ids.size(), 5) << "only the uninterrupted search has one span for both steps";
+}
+
 TEST(SearchHistoryTest, PhaseEntersTheIdAndIsRestoredByAReplay) {
   std::vector<wire::Phase> phases(3);
   phases[1].set_kind(wire::PHASE_KIND_SOLUTION);

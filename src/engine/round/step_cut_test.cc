@@ -115,5 +115,22 @@ TEST_F(StepCutSnapshotTest, CacheAdoptsSeedsOnlyIfTheyReplaceAllInputOfItsTasks)
   EXPECT_EQ(resume_step({8, 21}).intervals, IntervalSet());
 }
 
+TEST_F(StepCutSnapshotTest, CacheDiscardsTheResultsOfAnotherStepOrHistory) {
+  const auto resume_step = [&](std::uint64_t step, std::uint64_t history_id) {
+    LogEntry snapshot;
+    *snapshot.header.mutable_covered() = encode_intervals({{0, 29}});
+    snapshot.content.runs[kPreviousRole] = {add_records({3})};
+    StepCache cache;
+    cache.begin_step(snapshot);
+    cache.add_task(0, {{{0, 9}}, {}}, TaskResult());
+    snapshot.header.set_step(step);
+    snapshot.header.set_history_id(history_id);
+    return cache.begin_step(snapshot).intervals;
+  };
+  EXPECT_EQ(resume_step(0, 0), (IntervalSet{{0, 9}}));
+  EXPECT_EQ(resume_step(1, 0), IntervalSet());
+  EXPECT_EQ(resume_step(0, 1), IntervalSet());
+}
+
 }  // namespace
 }  // namespace neroli
