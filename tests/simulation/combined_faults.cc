@@ -32,6 +32,9 @@ enum class CombinedFault : std::uint8_t {
   kVanishedRun  // As only a bug or faulty memory does.
 };
 
+// A job fails after eight mismatches without progress.
+constexpr int kMaxVanishedRunCount = 4;
+
 constexpr std::array kTriggerProbes = {
     "engine.interrupt_step",          "engine.continue_step",
     "engine.finish_continuation",     "engine.evacuate_entry",
@@ -114,6 +117,7 @@ class CombinedFaults {
         if (node_id != 0) simulator_.get_disk(node_id).damage_random_file(random_);
         return;
       case CombinedFault::kVanishedRun:
+        if (++vanished_run_count_ > kMaxVanishedRunCount) return;
         return simulator_.get_network().set_message_hook([is_done = false](Message& message) mutable {
           is_done = is_done || (message.channel == Channel::kSearchData && divert_routed_run(message.payload));
           return MessageAction{};
@@ -209,6 +213,7 @@ class CombinedFaults {
   std::size_t machine_count_ = simulator_.get_node_count();
   std::map<NodeId, Duration> stop_deadlines_;
   bool has_overlapping_stops_ = false;
+  int vanished_run_count_ = 0;
 };
 
 }  // namespace
@@ -216,8 +221,10 @@ class CombinedFaults {
 RepresentationCheck check_combined_faults(std::uint64_t seed) {
   const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
   const PuzzleResult& result = aimed.solved.result;
-  const bool is_graceful = seed % 4 == 0;
-  Random random(seed * 3);
+  const std::uint64_t original_seed = seed;
+  const bool is_graceful = getenv("RUNS") || seed % 4 == 0;
+  if (getenv("RUNS")) seed = seed / 8 * 8 + 4;
+  Random random(original_seed * 3);
   Scenario scenario = draw_combined_scenario(random, result);
   JobOptions options = draw_aimed_options(random, aimed);
   apply_search_kind(seed, random, scenario.tuning, options);
@@ -234,7 +241,11 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
         random.draw_integer(0, static_cast<std::uint64_t>(CombinedFault::kHungDisk))));
   }
   const bool loses_runs = seed % 8 == 4;
-  if (loses_runs) kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kVanishedRun});
+  if (loses_runs) {
+    kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kVanishedRun});
+    // A replay of the same step would hide vanished candidates; see docs/recovery.md.
+    scenario.tuning.handover_timeout = 1h;
+  }
   auto earlier_counts = get_probe_counts();
   const auto has_reached = [&](const std::string& probe) {
     return get_probe_counts()[probe] > earlier_counts[probe];

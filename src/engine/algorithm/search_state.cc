@@ -45,6 +45,11 @@ bool reads_role(wire::RoundAction action, RunRole role) {
   return action != wire::ROUND_ACTION_SELECT_HARDEST || role == kOlderRole;
 }
 
+bool has_matrices(const wire::SearchState& state) {
+  return RepresentationChoice::decode_id(state.representation_id()).kind ==
+         RepresentationKind::kMatrices;
+}
+
 // Returns true if every execution of the history gives state.step the same records in `role`.
 bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has_labels) {
   // The records of a conversion depend on how its keys were divided into runs.
@@ -57,10 +62,11 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   if (is_continuation(state, state.step()) && !has_labels) {
     // An unfinished interval has passed on its accepted keys, which differ between executions, but
     // not the older depth of its seeds.
-    const bool has_matrices = RepresentationChoice::decode_id(state.representation_id()).kind ==
-                              RepresentationKind::kMatrices;
-    if (role == (has_matrices ? kOlderRole : kPreviousRole)) return false;
+    if (has_matrices(state) ? role == kOlderRole || role == kRetainedOlderRole
+                            : role == kPreviousRole)
+      return false;
   }
+  if (role == kRetainedPreviousRole || role == kRetainedOlderRole) role = swap_retention(role);
   if (role == kPreviousRole || role == kOlderRole)
     return !conversion_age || *conversion_age > (role == kPreviousRole ? 1 : 2);
   const bool starts_at_goals =
@@ -68,10 +74,12 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   return role == (starts_at_goals ? kCandidateRole : kGoalRole) && !conversion_age && !has_labels;
 }
 
-// Returns the digest of depth d - 1, which seeds have in kPrivateRole.
-KeyDigest get_previous_digest(const SumList& digests, bool has_seeds) {
-  KeyDigest digest = get_digest(digests, kPreviousRole);
-  if (has_seeds) digest += get_digest(digests, kPrivateRole);
+// Returns the digest of depth d - 1, or of its retained part. Seeds have it in a private role.
+KeyDigest get_previous_digest(const SumList& digests, bool has_seeds,
+                              RunRole role = kPreviousRole) {
+  KeyDigest digest = get_digest(digests, role);
+  if (has_seeds)
+    digest += get_digest(digests, role == kPreviousRole ? kPrivateRole : kRetainedPrivateRole);
   return digest;
 }
 
@@ -309,6 +317,9 @@ void verify_restored_input(const wire::SearchState& state, const wire::RoundSumm
     if (role == kPreviousRole) {
       restored = get_previous_digest(summary.read_digests(), has_seeds);
       expected = get_previous_digest(state.expected_digests(), state.has_seeds());
+    } else if (role == kRetainedPreviousRole && !is_original) {
+      restored = get_previous_digest(summary.read_digests(), has_matrices(state), role);
+      expected = get_previous_digest(state.expected_digests(), has_matrices(state), role);
     } else if (role != kGoalRole && (has_seeds || state.has_seeds())) {
       continue;
     }

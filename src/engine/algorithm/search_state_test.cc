@@ -73,6 +73,31 @@ TEST(SearchStateTest, ContinuationKeepsTheResultsOfTheInterruptedSteps) {
   }
 }
 
+TEST(SearchStateTest, ReplayedContinuationMustHaveTheRetainedPartsOfBothDepths) {
+  wire::SearchState state;
+  state.set_action(wire::ROUND_ACTION_STEP);
+  record_step(state);
+  state.set_step(1);
+  record_continuation(state, {{10, 19}});
+  const auto verify_role = [&](RunRole expected_role, RunRole restored_role) {
+    state.clear_expected_digests();
+    add_digest(*state.mutable_expected_digests(), expected_role, {2, 7});
+    wire::RoundSummary summary;
+    add_digest(*summary.mutable_read_digests(), restored_role, {2, 7});
+    *summary.mutable_expected_digests() = summary.read_digests();
+    verify_restored_input(state, summary, /*is_original=*/false, /*has_seeds=*/false);
+  };
+  for (const RunRole role : {kRetainedOlderRole, kRetainedPreviousRole}) {
+    EXPECT_NO_THROW(verify_role(role, role));
+    EXPECT_THROW(verify_role(role, kCandidateRole), CorruptDataError);
+  }
+  state.set_representation_id(RepresentationChoice{RepresentationKind::kMatrices, 0}.encode_id());
+  EXPECT_THROW(verify_role(kRetainedPreviousRole, kCandidateRole), CorruptDataError);
+  // Seeds have depth d - 1 in the private role, and omit depth d - 2.
+  EXPECT_NO_THROW(verify_role(kRetainedPreviousRole, kRetainedPrivateRole));
+  EXPECT_NO_THROW(verify_role(kRetainedOlderRole, kCandidateRole));
+}
+
 TEST(SearchStateTest, ForecastExtrapolatesOnlyAFrontierThatHasDoubled) {
   const auto forecast_size = [](std::uint64_t older_count, std::uint64_t accepted_count) {
     wire::SearchState state;

@@ -100,6 +100,13 @@ void SearchLog::replace_kept_snapshot(LogEntry snapshot) {
 
 void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
 
+void SearchLog::remove_rejected_snapshots(std::uint64_t first_step) {
+  remove_kept_snapshots();
+  remove_entries([first_step](const LogEntry& entry) {
+    return is_snapshot(entry) && entry.header.step() >= first_step;
+  });
+}
+
 void SearchLog::evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step) {
   const auto is_fallback = [&](const auto& element) {
     const wire::EntryHeader& header = element.second->header;

@@ -108,7 +108,8 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
       failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
     job_->step_cache.discard_results();
   // Another driver would not know that the step's input, and so any cut of it, is wrong.
-  if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) log_.remove_kept_snapshots();
+  if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
+    log_.remove_rejected_snapshots(get_table() ? get_table()->get_state().step() : UINT64_MAX);
   phase_ = Phase::kFailed;
   failure_ = failure;
   links_.close_links(failure);

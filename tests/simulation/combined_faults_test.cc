@@ -1,0 +1,65 @@
+#include "tests/simulation/combined_faults.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "tests/simulation/large_job.h"
+#include "tests/simulation/routed_run_loss.h"
+
+namespace neroli::simulation {
+namespace {
+
+TEST(CombinedFaultsTest, SearchesEqualTheReference) {
+  constexpr std::uint64_t kMinSeedCount = 48;
+  constexpr std::uint64_t kMaxSeedCount = 1000;
+  // One seed must reach all probes of an element.
+  std::vector<std::vector<std::string>> missing_combinations{
+      {"engine.continue_step", "engine.compact_candidates", "engine.direct_frame"},
+      {"engine.replay_continuation", "engine.collect_later_batch"},
+      {"engine.evacuate_entry", "engine.spill"},
+      {"engine.retire_member", "engine.interrupt_step", "engine.recovery"},
+      {"engine.reuse_cached_tasks", "engine.continue_step"}};
+  for (std::uint64_t seed = 1;
+       seed <= (missing_combinations.empty() ? kMinSeedCount : kMaxSeedCount); ++seed) {
+    auto earlier_counts = get_probe_counts();
+    const RepresentationCheck check = check_combined_faults(seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+    auto counts = get_probe_counts();
+    std::erase_if(missing_combinations, [&](const std::vector<std::string>& names) {
+      return std::ranges::all_of(
+          names, [&](const std::string& name) { return counts[name] > earlier_counts[name]; });
+    });
+  }
+  EXPECT_EQ(missing_combinations, decltype(missing_combinations)());
+}
+
+// The lost driver's ranges are replayed, so the candidates of the resumed step cannot be compared.
+TEST(CombinedFaultsTest, NewDriverDoesNotResumeFromASavedSnapshotOfARejectedStep) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.snapshot_interval = scenario.tuning.min_checkpoint_interval = {};
+  for (const std::size_t depth : {20, 30, 41, 52}) {
+    RunningJob job(scenario, depth);
+    bool has_diverted_run = false;
+    job.network.set_message_hook([&](Message& message) {
+      if (!has_diverted_run && message.channel == Channel::kSearchData)
+        has_diverted_run = divert_routed_run(message.payload);
+      return MessageAction{};
+    });
+    ASSERT_TRUE(
+        job.simulator.run_until([&] { return job.count_probes("engine.rejected_step") > 0; }, 60s));
+    job.network.set_message_hook(nullptr);
+    job.simulator.crash_node(0);
+    const std::vector<std::uint64_t> histogram =
+        job.wait_for_depth(1, depth + 10).progress.value().depth_histogram;
+    ASSERT_EQ(std::ranges::mismatch(histogram, get_large_job_puzzle().result.depth_histogram).in1,
+              histogram.end())
+        << "depth=" << depth;
+    job.verify_result(1);
+  }
+}
+
+}  // namespace
+}  // namespace neroli::simulation
