@@ -7,10 +7,13 @@
 #include <array>
 #include <map>
 #include <stdexcept>
+#include <utility>
+#include <vector>
 
 #include "tests/simulation/bounded_search_check.h"
 #include "tests/simulation/routed_run_loss.h"
 #include "tests/simulation/search_kind.h"
+#include "tests/simulation/stop_check.h"
 
 namespace neroli::simulation {
 namespace {
@@ -35,22 +38,30 @@ enum class CombinedFault : std::uint8_t {
 // A job fails after eight mismatches without progress.
 constexpr int kMaxVanishedRunCount = 4;
 
-constexpr std::array kTriggerProbes = {
-    "engine.interrupt_step",          "engine.continue_step",
-    "engine.finish_continuation",     "engine.evacuate_entry",
-    "engine.start_replay",            "engine.replay_continuation",
-    "engine.replay_interrupted_step", "engine.collect_later_batch",
-    "engine.compact_candidates",      "engine.direct_frame",
-    "engine.retire_member",           "engine.reuse_cached_tasks",
-    "engine.cut_step",                "engine.sealed_lookahead",
-    "engine.checkpoint_confirmed",    "engine.postpone_checkpoint",
-    "engine.convert_representation",  "engine.recovery"};
+constexpr std::array kTriggerProbes = {"engine.interrupt_step",
+                                       "engine.continue_step",
+                                       "engine.finish_continuation",
+                                       "engine.evacuate_entry",
+                                       "engine.start_replay",
+                                       "engine.replay_continuation",
+                                       "engine.replay_interrupted_step",
+                                       "engine.collect_later_batch",
+                                       "engine.compact_candidates",
+                                       "engine.direct_frame",
+                                       "engine.retire_member",
+                                       "engine.reuse_cached_tasks",
+                                       "engine.cut_step",
+                                       "engine.sealed_lookahead",
+                                       "engine.checkpoint_confirmed",
+                                       "engine.postpone_checkpoint",
+                                       "engine.convert_representation",
+                                       "engine.recovery"};
 
 Scenario draw_combined_scenario(Random& random, const PuzzleResult& result) {
   Scenario scenario = draw_aimed_scenario(random, result);
   SimulatorOptions& options = scenario.options;
   options.node_count = std::max<std::size_t>(options.node_count, 3);
-  if (random.draw_boolean(getenv("BIG") ? 1 : 0.04)) options.node_count = random.draw_integer(33, 40);
+  if (random.draw_boolean(0.04)) options.node_count = random.draw_integer(33, 40);
   options.worker_count =
       random.draw_boolean(0.4) ? random.draw_integer(0, options.node_count - 3) : 0;
   options.message_latency.outlier_probability = random.draw_element(std::array{0.01, 0.1});
@@ -98,8 +109,8 @@ class CombinedFaults {
     simulator_.run_until([&] { return simulator_.get_event_count() >= event_count; }, 1s);
   }
 
-  void inject_fault(CombinedFault fault) {
-    const NodeId node_id = draw_node_id();
+  void inject_fault(CombinedFault fault, NodeId min_node_id) {
+    const NodeId node_id = random_.draw_integer(min_node_id, machine_count_ - 1);
     const Duration duration = draw_log_uniform(random_, 1ms, 16s);
     if (!cluster_.is_responsive(node_id)) return;
     spdlog::info("FAULT: kind={} node_id={} for {} ms", static_cast<int>(fault), node_id,
@@ -118,8 +129,10 @@ class CombinedFaults {
         return;
       case CombinedFault::kVanishedRun:
         if (++vanished_run_count_ > kMaxVanishedRunCount) return;
-        return simulator_.get_network().set_message_hook([is_done = false](Message& message) mutable {
-          is_done = is_done || (message.channel == Channel::kSearchData && divert_routed_run(message.payload));
+        return simulator_.get_network().set_message_hook([is_done =
+                                                              false](Message& message) mutable {
+          is_done = is_done ||
+                    (message.channel == Channel::kSearchData && divert_routed_run(message.payload));
           return MessageAction{};
         });
       case CombinedFault::kShortDisk:
@@ -162,7 +175,8 @@ class CombinedFaults {
         [&] { return stop_deadlines_.empty() || std::ranges::any_of(stop_deadlines_, is_late); },
         1h);
     if (!stop_deadlines_.empty())
-      throw std::runtime_error(fmt::format("node {} has not stopped", stop_deadlines_.begin()->first));
+      throw std::runtime_error(
+          fmt::format("node {} has not stopped", stop_deadlines_.begin()->first));
   }
 
   [[nodiscard]] bool has_overlapping_stops() const { return has_overlapping_stops_; }
@@ -216,92 +230,120 @@ class CombinedFaults {
   int vanished_run_count_ = 0;
 };
 
+// What a seed decides before its run starts.
+struct CombinedRun {
+  Scenario scenario;
+  JobOptions options;
+  std::vector<CombinedFault> faults{CombinedFault::kStop, CombinedFault::kStraggler};
+  bool is_graceful = false;
+  bool loses_runs = false;
+  bool is_dense = false;  // Slow tasks leave time for a fault in almost every step.
+};
+
+CombinedRun draw_combined_run(std::uint64_t seed, const AimedPuzzle& aimed, Random& random) {
+  using enum CombinedFault;
+  const PuzzleResult& result = aimed.solved.result;
+  CombinedRun run{.scenario = draw_combined_scenario(random, result),
+                  .options = draw_aimed_options(random, aimed),
+                  .is_graceful = seed % 8 == 0,
+                  .loses_runs = seed % 8 == 4};
+  Scenario& scenario = run.scenario;
+  apply_search_kind(seed, random, scenario.tuning, run.options);
+  run.is_dense = seed % 3 == 0 && scenario.options.node_count < 10;
+  if (run.is_dense) scenario.options.work_duration = {50ms, 300ms, 0, 300ms};
+  if (run.is_graceful) return run;
+  run.faults.insert(run.faults.end(), {kStop, run.loses_runs ? kVanishedRun : kWipe});
+  if (run.loses_runs) {
+    // Either would hide a vanished run; see the limits in docs/recovery.md.
+    scenario.tuning.handover_timeout = 1h;
+    run.options.max_positions = 0;
+    return run;
+  }
+  // Each driver then has another history.
+  for (NodeId node_id = 1; scenario.tuning.conversion_depth && node_id < 3; ++node_id)
+    scenario.conversion_depths[node_id] = random.draw_integer(0, result.depth_histogram.size());
+  for (std::uint64_t count = random.draw_integer(1, 4); count > 0; --count) {
+    run.faults.push_back(
+        static_cast<CombinedFault>(random.draw_integer(0, static_cast<std::uint64_t>(kHungDisk))));
+  }
+  return run;
+}
+
+void inject_faults(const CombinedRun& run, Random& random, Cluster& cluster,
+                   CombinedFaults& faults) {
+  for (std::uint64_t count = run.is_dense ? 100 : random.draw_integer(2, 20); count > 0; --count) {
+    // Only the driver remembers which steps it has rejected.
+    faults.inject_fault(random.draw_element(run.faults), /*min_node_id=*/run.loses_runs ? 1 : 0);
+    faults.wait_for_trigger();
+    if (run.is_dense && random.draw_boolean(0.8)) faults.wait_for_stops();
+  }
+  if (run.is_dense) cluster.simulator.get_options().work_duration = {1ms, 10ms, 0, 10ms};
+  faults.wait_for_stops();
+  cluster.simulator.run_until([&] { return cluster.is_responsive(0); }, 1min);
+}
+
+// Throws std::runtime_error if the job's progress is wrong.
+Job wait_for_checked_depth(LargeJob& job, const SolvedPuzzle& solved, std::uint64_t depth) {
+  return job.wait_for_job(0, [&](const Job& shown) {
+    if (!shown.progress || shown.has_ended()) return shown.has_ended();
+    if (const std::string error = find_wrong_progress(solved, *shown.progress); !error.empty())
+      throw std::runtime_error(error);
+    return shown.progress->lower_bound > depth || shown.progress->depth_histogram.size() > depth;
+  });
+}
+
+std::uint64_t draw_first_fault_depth(const PuzzleResult& result, Random& random) {
+  constexpr std::uint64_t kGoalLead = 3;
+  return random.draw_boolean(0.3)
+             ? std::max<std::uint64_t>(result.optimal_moves.value_or(0), kGoalLead) - kGoalLead
+             : random.draw_integer(0, result.depth_histogram.size() / 2);
+}
+
 }  // namespace
 
 RepresentationCheck check_combined_faults(std::uint64_t seed) {
   const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
   const PuzzleResult& result = aimed.solved.result;
-  const std::uint64_t original_seed = seed;
-  const bool is_graceful = getenv("RUNS") || seed % 4 == 0;
-  if (getenv("RUNS")) seed = seed / 8 * 8 + 4;
-  Random random(original_seed * 3);
-  Scenario scenario = draw_combined_scenario(random, result);
-  JobOptions options = draw_aimed_options(random, aimed);
-  apply_search_kind(seed, random, scenario.tuning, options);
-  // Slow tasks leave time for a fault in almost every step, including the goal's.
-  const bool is_dense = seed % 3 == 0 && scenario.options.node_count < 10;
-  if (is_dense) scenario.options.work_duration = {50ms, 300ms, 0, 300ms};
-  // Each driver then has another history.
-  for (NodeId node_id = 1; !is_graceful && scenario.tuning.conversion_depth && node_id < 3; ++node_id)
-    scenario.conversion_depths[node_id] = random.draw_integer(0, result.depth_histogram.size());
-  std::vector<CombinedFault> kinds{CombinedFault::kStop, CombinedFault::kStraggler};
-  if (!is_graceful) kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kWipe});
-  for (std::uint64_t count = is_graceful ? 0 : random.draw_integer(1, 4); count > 0; --count) {
-    kinds.push_back(static_cast<CombinedFault>(
-        random.draw_integer(0, static_cast<std::uint64_t>(CombinedFault::kHungDisk))));
-  }
-  const bool loses_runs = seed % 8 == 4;
-  if (loses_runs) {
-    kinds.insert(kinds.end(), {CombinedFault::kStop, CombinedFault::kVanishedRun});
-    // A replay of the same step would hide vanished candidates; see docs/recovery.md.
-    scenario.tuning.handover_timeout = 1h;
-  }
+  Random random(seed * 3);
+  const CombinedRun run = draw_combined_run(seed, aimed, random);
   auto earlier_counts = get_probe_counts();
   const auto has_reached = [&](const std::string& probe) {
     return get_probe_counts()[probe] > earlier_counts[probe];
   };
   try {
-    LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
+    LargeJob job(run.scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     CombinedFaults faults(job, random);
-    if (!is_graceful && scenario.tuning.run_memory_bytes && random.draw_boolean(0.5))
+    if (!run.is_graceful && !run.loses_runs && run.scenario.tuning.run_memory_bytes &&
+        random.draw_boolean(0.5))
       job.cluster.simulator.get_disk(2).set_capacity(draw_log_uniform(random, 2000, 100'000));
-    const std::string job_id = job.submit_job(0, options);
-    std::string difference;
-    const auto wait_for_depth = [&](std::uint64_t depth) {
-      return job.wait_for_job(0, [&](const Job& shown) {
-        if (!shown.progress || shown.has_ended()) return shown.has_ended();
-        if (difference.empty()) difference = find_wrong_progress(aimed.solved, *shown.progress);
-        return shown.progress->lower_bound > depth ||
-               shown.progress->depth_histogram.size() > depth;
-      });
-    };
-    const std::uint64_t depth_count = result.depth_histogram.size();
-    const std::uint64_t goal_depth = std::max<std::uint64_t>(result.optimal_moves.value_or(0), 3);
-    wait_for_depth(random.draw_boolean(0.3) ? goal_depth - 3 : random.draw_integer(0, depth_count / 2));
+    std::vector<std::pair<std::string, JobOptions>> jobs{
+        {job.submit_job(0, run.options), run.options}};
+    wait_for_checked_depth(job, aimed.solved, draw_first_fault_depth(result, random));
+    const bool is_distributed = has_reached("engine.add_members");
     // A second job takes machines away from the first.
-    const JobOptions second_options{.find_hardest_start = true, .force = true};
-    std::string second_id;
-    if (random.draw_boolean(0.25))
-      second_id = job.submit_job(1, second_options, random.draw_boolean(0.5) ? JobPriority::kHigh : JobPriority::kNormal);
-    job.select_job(job_id);
-    for (std::uint64_t count = is_dense ? 100 : random.draw_integer(2, 20); count > 0; --count) {
-      faults.inject_fault(random.draw_element(kinds));
-      faults.wait_for_trigger();
-      if (is_dense && random.draw_boolean(0.8)) faults.wait_for_stops();
+    if (!run.loses_runs && random.draw_boolean(0.25)) {
+      const JobOptions options{.find_hardest_start = true, .force = true};
+      const auto priority = random.draw_boolean(0.5) ? JobPriority::kHigh : JobPriority::kNormal;
+      jobs.emplace_back(job.submit_job(1, options, priority), options);
     }
-    faults.wait_for_stops();
-    job.cluster.simulator.run_until([&] { return job.cluster.is_responsive(0); }, 1min);
-    const Job ended = wait_for_depth(UINT64_MAX);
-    if (!ended.outcome)
-      return {ended.error.starts_with("representation=labels allows") ? "" : ended.error, ""};
-    difference += compare_aimed_outcome(*ended.outcome, aimed, options);
-    job.select_job(second_id);
-    if (!second_id.empty()) {
-      const Job second = job.wait_for_end(0);
-      if (!second.outcome) return {second.error, difference};
-      difference += compare_aimed_outcome(*second.outcome, aimed, second_options);
+    inject_faults(run, random, job.cluster, faults);
+
+    std::string difference;
+    for (const auto& [job_id, options] : jobs) {
+      job.select_job(job_id);
+      const Job ended = wait_for_checked_depth(job, aimed.solved, UINT64_MAX);
+      if (ended.error.starts_with("representation=labels allows")) continue;
+      if (!ended.outcome) return {ended.error, difference};
+      difference += compare_aimed_outcome(*ended.outcome, aimed, options);
+      if (!run.is_graceful) continue;
+      difference += find_repeated_expansions(ended.outcome->statistics, result, options);
+      if (ended.outcome->statistics.recoveries > 0 && is_distributed && jobs.size() == 1 &&
+          !faults.has_overlapping_stops() && !has_reached("engine.abandon_small_search") &&
+          !has_reached("engine.handover_timeout"))
+        difference += "a stop or a straggler has counted as a recovery";
     }
-    if (!loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
+    if (!run.loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
     if (has_reached("engine.stalled_attempt")) difference += "an attempt has stalled";
-    const SearchStatistics& statistics = ended.outcome->statistics;
-    if (is_graceful && !loses_runs && statistics.recoveries > 0 && !faults.has_overlapping_stops() &&
-        !has_reached("engine.abandon_small_search") && !has_reached("engine.handover_timeout"))
-      difference += "a stop or a straggler has counted as a recovery";
-    if (is_graceful && statistics.recoveries == 0 && !options.solution_only &&
-        !options.find_hardest_start && !options.analyze &&
-        statistics.positions_expanded != result.reachable_positions)
-      difference += fmt::format("positions_expanded={} without a recovery, expected {}",
-                                statistics.positions_expanded, result.reachable_positions);
     return {"", difference};
   } catch (const std::runtime_error& error) {
     return {error.what(), ""};

@@ -8,7 +8,7 @@ namespace neroli::simulation {
 
 // Compares a search and its progress with the reference while stops, stragglers, short disks and
 // losses overlap. Each fault follows a probe by a few events. Most seeds spill, and some have over
-// 32 members. A seed that is a multiple of 4 has only stops and stragglers, which repeat no work.
+// 32 members. A seed that is a multiple of 8 has only stops and stragglers, which repeat no work.
 RepresentationCheck check_combined_faults(std::uint64_t seed);
 
 }  // namespace neroli::simulation

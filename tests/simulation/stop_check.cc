@@ -82,6 +82,15 @@ class StopSequence {
 
 }  // namespace
 
+std::string find_repeated_expansions(const SearchStatistics& statistics, const PuzzleResult& result,
+                                     const JobOptions& options) {
+  if (statistics.recoveries > 0 || options.solution_only || options.find_hardest_start ||
+      options.analyze || statistics.positions_expanded == result.reachable_positions)
+    return "";
+  return fmt::format("positions_expanded={} without a recovery, expected {}",
+                     statistics.positions_expanded, result.reachable_positions);
+}
+
 RepresentationCheck check_planned_stops(std::uint64_t seed) {
   const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
   const PuzzleResult& result = aimed.solved.result;
@@ -121,10 +130,7 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
         get_probe_counts()["engine.handover_timeout"] > timeout_count;
     if (!may_repeat_work && statistics.recoveries > 0)
       difference += "a stop has counted as a recovery";
-    if (statistics.recoveries == 0 && !options.solution_only && !options.find_hardest_start &&
-        !options.analyze && statistics.positions_expanded != result.reachable_positions)
-      difference += fmt::format("positions_expanded={} without a recovery, expected {}",
-                                statistics.positions_expanded, result.reachable_positions);
+    difference += find_repeated_expansions(statistics, result, options);
     return {"", difference};
   } catch (const std::runtime_error& error) {
     return {error.what(), ""};

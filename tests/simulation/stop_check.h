@@ -1,10 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
+#include "jobs/job.h"
 #include "tests/simulation/representation_check.h"
 
 namespace neroli::simulation {
+
+// Returns an empty string unless a plain enumeration has repeated work without a recovery.
+std::string find_repeated_expansions(const SearchStatistics& statistics, const PuzzleResult& result,
+                                     const JobOptions& options);
 
 // Compares a search with the reference while its machines get SIGTERM in turn. The stops interrupt
 // steps and replays. With an odd seed, crashes follow them by a few events; with an even one, no

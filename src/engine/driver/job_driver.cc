@@ -140,6 +140,7 @@ wire::RoundSummary JobDriver::take_directives() {
 void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                              Duration elapsed) {
   width_ = std::max(summary.busy_microseconds_size(), 1);
+  if (std::cmp_greater(width_, state.width())) attempt_->narrowing_end_round = state.round() + 2;
   if (width_ > 1 && state.step() > state_.step() && timeline_.size() < kMaxTimelineSize) {
     timeline_.push_back(describe_depth(state_, summary, elapsed));
   }
@@ -196,7 +197,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   if (state.suspension() == wire::SUSPENSION_COMPLETE) {
     record_probe("engine.handover");
     join_policy_.begin_outage(environment_.clock->get_time());
-    schedule_recovery({});
+    end_suspended_attempt();
     return true;
   }
   const bool is_suspending =

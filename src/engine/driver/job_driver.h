@@ -73,6 +73,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
+    // Until this round, members that a narrower step has left out can still be in their last one.
+    std::uint64_t narrowing_end_round = 0;
     bool omits_outputs = false;
     bool is_replaying = false;
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
@@ -115,6 +117,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void enforce_handover_timeout();
   // Ends the attempt at once if this node is between two rounds, and has all ranges.
   bool suspend_alone();
+  // Begins the next attempt once all members have ended their rounds, or after silence_timeout.
+  void end_suspended_attempt();
+  void wait_for_round_ends();
   void save_search();
   // Ends the attempt, and frees all memory of the search but its runs, which can spill.
   void release_attempt();

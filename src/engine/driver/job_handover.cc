@@ -108,8 +108,33 @@ bool JobDriver::suspend_alone() {
   if (attempt_->has_failed || !attempt_->member->keep_suspended_snapshot()) return false;
   record_probe("engine.suspend_alone");
   state_.set_suspension(wire::SUSPENSION_COMPLETE);
-  schedule_recovery({});
+  end_suspended_attempt();
   return true;
+}
+
+// An invitation would abort a member's last round, and so lose that step's trace entry.
+void JobDriver::end_suspended_attempt() {
+  if (state_.round() >= attempt_->narrowing_end_round) return schedule_recovery({});
+  schedule_recovery(tuning_.silence_timeout);
+  wait_for_round_ends();
+}
+
+void JobDriver::wait_for_round_ends() {
+  const auto is_in_round = [](const auto& entry) {
+    wire::ActivityReply reply;
+    return reply.ParseFromString(entry.second.payload) && reply.has_step_progress();
+  };
+  // bind_to_attempt would ignore the replies, because the next attempt is scheduled.
+  const auto handle_replies = [this, is_in_round, weak_self = weak_from_this(),
+                               attempt_id = attempt_->id](const GatherReplies& replies) {
+    const std::shared_ptr<JobDriver> self = weak_self.lock();
+    if (!self || !attempt_ || attempt_->id != attempt_id) return;
+    if (std::ranges::none_of(replies, is_in_round)) return schedule_recovery({});
+    record_probe("engine.wait_for_round_end");
+    attempt_->release_timer =
+        environment_.clock->start_timer(kReleaseRetryDelay, [this] { wait_for_round_ends(); });
+  };
+  node_.call_nodes(create_activity_query(), list_member_node_ids(state_), handle_replies);
 }
 
 // A replay, a trace, a long task and a round other than a step cannot be interrupted.
