@@ -39,13 +39,13 @@ TEST(CombinedFaultsTest, SearchesEqualTheReference) {
 // The lost driver's ranges are replayed, so the candidates of the resumed step cannot be compared.
 TEST(CombinedFaultsTest, NewDriverDoesNotResumeFromASavedSnapshotOfARejectedStep) {
   Scenario scenario = create_large_job_scenario(3, 1);
-  scenario.tuning.snapshot_interval = scenario.tuning.min_checkpoint_interval = {};
-  for (const std::size_t depth : {20, 30, 41, 52}) {
+  scenario.tuning.snapshot_interval = {};
+  scenario.tuning.min_task_key_count = scenario.tuning.max_task_key_count = 16;
+  for (std::size_t depth = 20; depth < 32; ++depth) {
     RunningJob job(scenario, depth);
-    bool has_diverted_run = false;
-    job.network.set_message_hook([&](Message& message) {
-      if (!has_diverted_run && message.channel == Channel::kSearchData)
-        has_diverted_run = divert_routed_run(message.payload);
+    job.network.set_message_hook([](Message& message) {
+      if (message.channel == Channel::kSearchData && message.receiver == 1)
+        divert_routed_run(message.payload);
       return MessageAction{};
     });
     ASSERT_TRUE(

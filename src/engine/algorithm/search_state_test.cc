@@ -64,7 +64,7 @@ TEST(SearchStateTest, ContinuationKeepsTheResultsOfTheInterruptedSteps) {
       state.clear_round();
       state.clear_step_spans();
       state.clear_expected_digests();
-      return state.DebugString();
+      return state.SerializeAsString();
     };
     const std::string expected = run_depth({results});
     EXPECT_EQ(run_depth({interrupted_results, {}}), expected);

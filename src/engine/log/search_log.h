@@ -131,8 +131,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   bool replace_entry(const EntryPointer& entry, const EntryPointer& replacement);
   std::shared_ptr<SegmentFile> create_file();
   std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
-  void write_entry(
-      const EntryPointer& entry, const std::function<void()>& completion = [] {});
+  void write_entry(const EntryPointer& entry, const std::function<void()>& completion = [] {});
   void finish_save(const EntryKey& key, std::optional<LogEntry> written);
   void sync_files(std::function<void()> completion);
   void notify_output_waiters();
