@@ -77,6 +77,6 @@ Another model that had written none of them read these commits. Each case ran on
 | The note of a resize, f06f8ed9 and e328ff86 | After a resize: a new cluster in the same directory and on the same ports, `solve --nodes 3`, and a copy of the directory from `cluster init` | The first two work. **The copy, which has the same nonce and secret, cannot start a new cluster while the host keeps the note.** That is the design, but `cluster up` only reports "catching up" (stopped after 70 s), and the log advises removing a line that the file lacks. The warning before it now names the remedy. |
 | The history checker, 6f3618f5 | Reading, and its 37 tests | Only stricter. An isolation's start is taken after the links are cut, and is compared with the start of the first delete request, so no legal history fails. |
 | Stragglers, e4e635ae | Reading, and the tests | It affects only speed. The changed assertion follows the new rule, and pins both sides of the threshold. After one spill, a member that lacks processor time stays unless its threads are 4 times slower. |
-| The wait for a silent node, b20b7cd4 | Seven simulated nodes with full disks lose one for good. In six more runs, one of the others stops 1 s into the wait. | All exact. The wait took 6.7 s, and ends once per driver: a new driver starts it again (9.0 s), so the 60 s of `LIVENESS` allow for only one change of driver at the maximum of 30 s. **A stop does not end the wait**: the stops took 27 to 36 s, with the replay's `handover_timeout`. The node's timer still ends a stop after 60 s, possibly before its evacuation. A node that has long been absent also causes the wait. |
+| The wait for a silent node, b20b7cd4 | Seven simulated nodes with full disks lose one for good. In six more runs, one of the others stops 1 s into the wait. | All exact. The wait took 6.7 s, and ends once per driver: a new driver starts it again (9.0 s), so the 60 s of `LIVENESS` allow for only one change of driver at the maximum of 30 s. **A stop does not end the wait**: the stops took 27 to 36 s, with the replay's `handover_timeout`. The node's timer still ends a stop after 60 s, possibly before its evacuation. A node that has long been absent also causes the wait. A stop now ends it, and the maximum is 15 s. |
 | Addresses in the hello, 3ac0ce0a | Reading, and the tests of frames | Sound. The search for the space starts behind the fixed fields, so it also rejects a short hello. Only `/v1/cluster` uses the addresses. |
 | `tcp_network_test.cc`, 2f59feb4 | Reading | Justified: `docs/wire-protocol.md` accepts an unknown sender, and the new assertion rejects a wrong receiver. That file does not assert the acceptance. |

@@ -127,5 +127,5 @@ It did. Depth 85 began after 98 s. The machine was destroyed in depth 86, and **
 
 Without that rollback, the run would have taken about 310 s. The fullest node had 20.1 GiB of memory and 19 GiB of disk. The slow member of the first measurement did not recur, and I did not find why this one was silent.
 
-The driver now waits for an absent node if over half of the search would otherwise be lost: an eighth of that time, from 2 to 30 s. In the simulator, a pause of 3 s beside full disks
+The driver now waits for an absent node if over half of the search would otherwise be lost: an eighth of that time, from 2 to 15 s, and not while a node stops. In the simulator, a pause of 3 s beside full disks
 then repeats nothing, instead of a replay of 98%. That change has not run on separate machines. The silence timeout still does not grow after a false suspicion.

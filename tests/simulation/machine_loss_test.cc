@@ -9,10 +9,10 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr NodeId kNodeCount = 3;
+constexpr NodeId kPermanentNodeCount = 3;
 
 Scenario create_rented_scenario(std::size_t worker_count) {
-  Scenario scenario = create_long_job_scenario(kNodeCount + worker_count, /*seed=*/1);
+  Scenario scenario = create_long_job_scenario(kPermanentNodeCount + worker_count, /*seed=*/1);
   scenario.options.worker_count = worker_count;
   return scenario;
 }
@@ -21,7 +21,7 @@ Scenario create_rented_scenario(std::size_t worker_count) {
 double lose_all_workers(const Scenario& scenario) {
   constexpr std::size_t kLateDepth = 65;
   RunningJob job(scenario, kLateDepth);
-  for (NodeId id = kNodeCount; id < scenario.options.node_count; ++id)
+  for (NodeId id = kPermanentNodeCount; id < scenario.options.node_count; ++id)
     job.simulator.power_off_node(id);
   const auto expanded_count = static_cast<double>(job.verify_result(0).positions_expanded);
   return (expanded_count / static_cast<double>(get_large_job_puzzle().result.reachable_positions)) -
@@ -45,9 +45,9 @@ TEST(WorkerLossTest, NodesThatAreTooSlowForTheCopiesDoNotPreventCheckpoints) {
 TEST(WorkerLossTest, ShortLivedWorkersStayOutOfTheSearch) {
   RunningJob job(create_rented_scenario(3), /*depth=*/10);
   for (NodeId index = 0; index < 20; ++index) {
-    job.simulator.crash_node(kNodeCount + (index % 3));
+    job.simulator.crash_node(kPermanentNodeCount + (index % 3));
     job.simulator.run_for(2s);
-    job.simulator.start_node(kNodeCount + (index % 3));
+    job.simulator.start_node(kPermanentNodeCount + (index % 3));
   }
   EXPECT_LE(job.count_probes("engine.recovery"), 4);
   EXPECT_GT(job.count_probes("engine.decline_workers"), 0);

@@ -174,16 +174,18 @@ Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& i
 Duration choose_rollback_delay(const wire::SearchState& resumed_state, double replayed_share,
                                const RecoveryInput& input) {
   constexpr Duration kMinDelay = std::chrono::seconds(2);
-  constexpr Duration kMaxDelay = std::chrono::seconds(30);
+  constexpr Duration kMaxDelay = std::chrono::seconds(15);  // Each new driver waits again.
   constexpr int kLostTimePerDelay = 8;
+  // A stopping node has no time to wait.
+  const auto is_stopping = [](const auto& entry) { return entry.second.is_stopping(); };
+  if (!input.lacks_node || std::ranges::any_of(input.replies, is_stopping)) return {};
   const Duration search_time = get_elapsed_time(find_newest_state(input));
   const Duration lost_time =
       search_time -
       std::chrono::round<Duration>(get_elapsed_time(resumed_state) * (1 - replayed_share));
   const Duration delay = lost_time / kLostTimePerDelay;
-  return input.lacks_node && 2 * lost_time > search_time && delay >= kMinDelay
-             ? std::min(delay, kMaxDelay)
-             : Duration();
+  return 2 * lost_time > search_time && delay >= kMinDelay ? std::min(delay, kMaxDelay)
+                                                           : Duration();
 }
 
 // Returns true if the driver of the newest attempt has ended it for a stopping node.
