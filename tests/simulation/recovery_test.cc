@@ -353,6 +353,21 @@ TEST(RecoveryTest, DriverWithAFullDiskHandsItsJobOver) {
   EXPECT_EQ(job.verify_result(1).recoveries, 1);
 }
 
+TEST(RecoveryTest, EachFullDiskCostsOneRecovery) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Scenario scenario = create_large_job_scenario(3, seed);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario, 4 * kFaultDepth);
+    for (const NodeId node_id : {2, 0}) {
+      job.simulator.get_disk(node_id).set_capacity(0);
+      job.simulator.run_for(seed * 5ms);
+    }
+    EXPECT_LE(job.verify_result(1).recoveries, 2);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  }
+}
+
 TEST(RecoveryTest, JobFailsWhenAllDisksAreFull) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 1;

@@ -285,7 +285,8 @@ void AttemptMember::install_join(const wire::Join& join) {
   for (const wire::MemberId& member :
        join.state().members() | std::views::drop(join.replay().member_count()))
     draining_node_ids_.push_back(member.node_id());
-  replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries));
+  replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries),
+                                          /*can_spill=*/!counters_.storage_failures.last);
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
   for (const auto& [driver_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
     counters_.late_expansion_counts[driver_id_] += count;

@@ -283,7 +283,9 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
 // The next attempt would otherwise fail in the same way.
 void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failure& failure) {
   const auto* transfer = std::get_if<TransferTask>(&task);
-  if (is_storage_failure(failure) && transfer != nullptr) {
+  // After its first failure to spill, a member drains without a write.
+  const bool can_recur = is_read_error(failure) || counters_.storage_failures.count > 1;
+  if (is_storage_failure(failure) && transfer != nullptr && can_recur) {
     log_.record_read_error();
     log_.remove_all_entries();
   }

@@ -22,11 +22,12 @@ constexpr int kSumsPerStep = 2 * kRunRoles.size();
 }  // namespace
 
 ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot,
-                         const wire::Join& join, EntryList entries)
+                         const wire::Join& join, EntryList entries, bool can_spill)
     : context_(std::move(context)),
       slot_(slot),
       state_(join.state()),
       plan_(join.replay()),
+      samples_sources_(can_spill || slot < plan_.member_count()),
       entries_(std::move(entries)),
       grid_(choose_exchange_grid(state_.members_size(), 0, context_->node.node_count,
                                  context_->node.tuning)),
@@ -145,7 +146,7 @@ void ReplayTable::plan_load(RoundPlan& plan) {
   const std::size_t batch_end = find_batch_end(0);
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     report_.set_source_count(report_.source_count() + sources_[index].size());
-    if (!has_units(index) &&
+    if (samples_sources_ && !has_units(index) &&
         (index < batch_end || index == get_open_index() || has_units(index + 1)))
       read_sources(plan, index);
   }

@@ -22,9 +22,9 @@ class ReplayTable final : public RoundTable {
     kFinished,
   };
 
-  // `entries` are those that this node holds.
+  // `entries` are those that this node holds. `can_spill` is false after a storage failure.
   ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot, const wire::Join& join,
-              EntryList entries);
+              EntryList entries, bool can_spill);
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
@@ -112,6 +112,9 @@ class ReplayTable final : public RoundTable {
   // That of the plan's units. An abandoned conversion changes the one in state_.
   std::uint64_t unit_representation_id_ = state_.representation_id();
   wire::ReplayPlan plan_;
+  // False for a draining member that cannot spill. It reads its sources once their owners are
+  // known, and so stores none of their runs.
+  bool samples_sources_;
   EntryList entries_;                               // Until the first round.
   std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.
   std::vector<IntervalSet> intervals_;              // By step: those that run.
