@@ -61,11 +61,13 @@ class FullDiskTest(ServiceCase):
 
     def test_node_removes_its_files_without_a_majority(self):
         self.start_nodes("main/node-0")
-        self.write_position_file(self.run_json("solve", PARKING, CONFIG_OPTION)[0]["id"])
+        path = self.write_position_file(self.run_json("solve", PARKING, CONFIG_OPTION)[0]["id"])
         self.run_cluster("down")
         self.fill_volume()
-        self.run_cluster("up", "--id", 0, expected_status=None)
-        self.assertNotIn("disk is full", self.run_cluster("up").stderr)
+        process = self.run_cluster("up", "--id", 0, expected_status=None)
+        self.assertNotIn("disk is full", process.stderr)
+        self.assertFalse(path.exists())
+        self.run_cluster("up")
 
     def test_node_keeps_files_that_are_not_its_own(self):
         self.start_nodes("main/node-0")
