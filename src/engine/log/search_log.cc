@@ -347,6 +347,10 @@ void SearchLog::maintain_files() {
 }
 
 bool SearchLog::release_space_for_spills() {
+  // After a new start, only a later snapshot would replace these, and a short disk skips it.
+  remove_entries([this](const LogEntry& entry) {
+    return entry.header.epoch() < state_.epoch() && !is_in_history(entry.header, state_);
+  });
   const auto is_expendable = [](const LogEntry& entry) {
     return is_output(entry) || (is_snapshot(entry) && entry.header.is_copy());
   };

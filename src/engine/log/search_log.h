@@ -108,8 +108,9 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Returns the disk's free space at the last maintenance, at most kMaxFreeBytes.
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 
-  // For a failed or imminent spill. If the output entries and the copies of snapshots take much of
-  // the disk, removes them, stores no further ones, and returns true.
+  // For a failed or imminent spill. Removes the entries of abandoned histories. If the output
+  // entries and the copies of snapshots take much of the disk, removes them, stores no further
+  // ones, and returns true.
   bool release_space_for_spills();
   [[nodiscard]] bool accepts_copies() const { return !has_released_space_; }
 

@@ -39,6 +39,30 @@ TEST(SearchLogTest, ListsOnlyTheTraceEntriesOfOneHistory) {
   EXPECT_EQ(entries[0]->header.history_id(), 2);
 }
 
+TEST(SearchLogTest, ShortDiskRemovesTheEntriesOfAnAbandonedHistory) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  const NodeResources node;
+  const auto log = std::make_shared<SearchLog>(simulator.get_environment(0), node,
+                                               std::string(64, 'a'), nullptr);
+  wire::SearchState state;
+  state.add_step_spans();
+  state.set_epoch(1);
+  log->update_checkpoints(state);
+  // The entry of epoch 2 belongs to an attempt whose state this node has not seen.
+  for (const auto& [epoch, history_id] : {std::pair(0, 0), std::pair(0, 1), std::pair(2, 2)}) {
+    LogEntry entry;
+    entry.header.set_kind(wire::ENTRY_KIND_TRACE);
+    entry.header.set_epoch(epoch);
+    entry.header.set_attempt_id(history_id);
+    entry.header.set_history_id(history_id);
+    log->adopt_entry(std::move(entry));
+  }
+  log->release_space_for_spills();
+  EXPECT_EQ(log->list_trace_entries(/*history_id=*/0, /*step=*/0).size(), 1);
+  EXPECT_EQ(log->list_trace_entries(/*history_id=*/1, /*step=*/0).size(), 0);
+  EXPECT_EQ(log->list_trace_entries(/*history_id=*/2, /*step=*/0).size(), 1);
+}
+
 TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
   constexpr std::size_t kRunCount = 64;
   TestRunStore store;
