@@ -82,3 +82,8 @@ The simulator found three. The digests caught each, so each cost a recovery and 
 The digests of a step are sums over all members, so a lost member made them useless for the candidates. Each cut now also carries the digests of its member's runs. Its tasks' reads and its content must add up to them.
 That finds a bit error and a lookahead that ran too early, in any number of recoveries, and adds nothing to an ordinary round's messages. A run that passes the link's checksum and byte count, and then never
 reaches the input, still goes unnoticed. Finding it needs a sum per destination in every end marker, which is 4 KB at 1,000 members.
+
+## A driver that is cut off
+
+In the fault scenario `partition`, the old driver was left with a minority, and chose a new start while the majority replayed. That would discard logs that the majority needs
+once the partition heals. A driver now repeats work instead of a replay only if a majority of the nodes has replied.

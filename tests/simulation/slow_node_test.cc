@@ -5,7 +5,7 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kNodeCount = 6;
+constexpr std::size_t kUnequalNodeCount = 6;
 constexpr std::uint64_t kSlowNodeDepth = 25;
 // The depth in which the fault starts, two to detect it, one to offer and one to move the ranges.
 constexpr std::uint64_t kSlowDepthCount = 5;
@@ -15,7 +15,7 @@ constexpr std::uint64_t kLastWideDepth = 75;
 std::vector<DepthTiming> run_job(NodeId slow_id, std::uint32_t factor) {
   // Every task takes equally long, so many small ones make the time follow the load.
   Scenario scenario;
-  scenario.options = {.node_count = kNodeCount,
+  scenario.options = {.node_count = kUnequalNodeCount,
                       .max_thread_count = 1,
                       .message_latency = {1us, 2us, 0, 2us},
                       .work_duration = {50us, 60us, 0, 60us}};

@@ -84,6 +84,17 @@ TEST(CheapestResumptionTest, SearchReturnsToItsCheckpointIfTheSurvivorsHaveNoLog
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
+TEST(CheapestResumptionTest, DriverThatIsCutOffDoesNotStartAgain) {
+  Scenario scenario = create_scenario_without_checkpoints(9);
+  scenario.tuning.min_repetition_saving = 0;
+  RunningJob job(scenario, kLossDepth);
+  job.network.partition_nodes({0, 1});
+  job.simulator.run_for(20s);
+  job.network.heal_links();
+  job.verify_result(4);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
 TEST(LargeStepRecoveryTest, WaitsForTheOutputEntriesBehindASlowSync) {
   const auto count_expansions = [](std::uint64_t large_step_key_count) {
     Scenario scenario = create_large_job_scenario(5, 1);

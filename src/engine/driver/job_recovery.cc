@@ -219,6 +219,9 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   input.lacks_node =
       std::ranges::any_of(environment_.configuration->get_node_ids(),
                           [&](NodeId node_id) { return !input.replies.contains(node_id); });
+  std::vector<NodeId> replied_ids;
+  for (const auto& [node_id, reply] : input.replies) replied_ids.push_back(node_id);
+  input.has_quorum = environment_.configuration->is_quorum(replied_ids);
   if (update_invitation_terms(input)) return schedule_recovery({});
   const RecoverySituation situation = describe_situation(input);
   RecoveryDecision decision = decide_recovery(situation);

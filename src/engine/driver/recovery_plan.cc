@@ -315,7 +315,10 @@ std::vector<RestorableState> list_restorable_states(
 }
 
 // Returns null if a new start is cheapest. Precondition: `states` is not empty.
-RestorableState* choose_state(std::vector<RestorableState>& states, const SearchTuning& tuning) {
+RestorableState* choose_state(std::vector<RestorableState>& states, const RecoveryInput& input,
+                              const SearchTuning& tuning) {
+  // A driver that is cut off lacks most logs, and its successor needs those that it would discard.
+  if (!input.has_quorum) return &states.front();
   std::vector<Resumption> resumptions;
   std::ranges::transform(states, std::back_inserter(resumptions), &RestorableState::resumption);
   // The loads before a checkpoint are only guessed, because their output entries can be gone.
@@ -349,7 +352,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   if (!states.empty()) {
     plan.max_delay = choose_max_delay(*states.front().state, input,
                                       compute_replayed_share(states.front().replay));
-    if (RestorableState* const chosen = choose_state(states, node.tuning)) {
+    if (RestorableState* const chosen = choose_state(states, input, node.tuning)) {
       plan.max_delay = std::max(
           plan.max_delay,
           choose_rollback_delay(*chosen->state, compute_replayed_share(chosen->replay), input));

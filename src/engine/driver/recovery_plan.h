@@ -29,6 +29,7 @@ struct RecoveryInput {
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
   UnitHistory units = {};  // The driver's.
   bool lacks_node = true;  // A node of the configuration has not replied.
+  bool has_quorum = true;  // Of the nodes that have.
 };
 
 struct RecoveryPlan {
