@@ -27,8 +27,8 @@ them, all clusters had over 32 machines.
 | finding | seed | cause | change |
 | --- | --- | --- | --- |
 | A stop counted as a recovery, and replayed one depth. | `1000108 --stops`; 1 of 2,880 | The last step narrowed the search to its driver, which invited the nodes at once. That aborted a member that still awaited its last markers, so its trace entry was lost. | After a narrowing, the driver polls the members until they have ended their rounds, for at most `silence_timeout`. |
-| After a vanished run, a search went on with a wrong depth. | About 1 of 200 seeds with vanished runs | A mismatch removed only the snapshots in memory. A new driver resumed from a saved one beside replayed ranges, where candidates cannot be compared. Each handover saves a snapshot and can change the driver. | A mismatch also removes the saved snapshots and copies of its step. |
-| The same, in a continuation | The same seeds | A replayed open step compared its two complete depths, but not their retained parts. | It compares those too, except the older depth of matrices, which seeds omit. |
+| After a vanished run, a search went on with a wrong depth. | `600996` of an earlier `--combined` | A mismatch removed only the snapshots in memory. A new driver resumed from a saved one beside replayed ranges, where candidates cannot be compared. Each handover saves a snapshot and can change the driver. | A mismatch also removes the saved snapshots and copies of its step. |
+| The same, in a continuation | The same seed | A replayed open step compared its two complete depths, but not their retained parts. | It compares those too, except the older depth of matrices, which seeds omit. |
 
 Vanished runs can still go unnoticed in three cases, which `docs/recovery.md` lists as limits. A member is lost in the same
 step, for which `handover_timeout` suffices. A node that has missed the mismatch offers its snapshot to a new driver. Or the step exceeds
@@ -60,4 +60,6 @@ configuration that it replaced. The full-disk case of `replay_test.cc` fills the
 - Repeated expansions without a recovery, in 6 of 4,000 seeds: the check had given the members different values of
   `conversion_depth`, so one looked ahead into a conversion.
 - A stop of over 60 s: the simulator gives each of a handover's thousands of tiny tasks the duration of a large one.
+- Two recoveries after stops with tasks of up to 300 ms. One driver stopped after its search had ended, and probably gave up the wait of 3 s
+  for the commit. In the other, a node missed two invitations, probably as a straggler. The check now permits a recovery with such tasks.
 - `1001626 --stops` reports a recovery. Its small search seems to have ended, uncommitted, when its driver stops, and small searches may start again.

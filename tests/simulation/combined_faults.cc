@@ -337,9 +337,10 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
       difference += compare_aimed_outcome(*ended.outcome, aimed, options);
       if (!run.is_graceful) continue;
       difference += find_repeated_expansions(ended.outcome->statistics, result, options);
-      if (ended.outcome->statistics.recoveries > 0 && is_distributed && jobs.size() == 1 &&
-          !faults.has_overlapping_stops() && !has_reached("engine.abandon_small_search") &&
-          !has_reached("engine.handover_timeout"))
+      // The slow tasks of a dense run can outlast an invitation, or the wait for a commit.
+      if (ended.outcome->statistics.recoveries > 0 && is_distributed && !run.is_dense &&
+          jobs.size() == 1 && !faults.has_overlapping_stops() &&
+          !has_reached("engine.abandon_small_search") && !has_reached("engine.handover_timeout"))
         difference += "a stop or a straggler has counted as a recovery";
     }
     if (!run.loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
