@@ -31,3 +31,13 @@ held the state was wiped 0.9 s after the last one. The known issue says so again
 
 `FullDiskTest.test_node_removes_its_files_without_a_majority` checked only a later start with a majority. It now requires that the file is gone before that.
 The other changes are at least as strict, and the removed script for a stop during a hung spill passes.
+
+## Small jobs beside three large ones
+
+The 99th percentile of 200 requests at 20 per second, in ms, on three nodes with three threads each. The versions ran alternately, and other programs shared the cores.
+The goals are 80 and 140 ms. The quieter runs meet them, but the worst runs are all of the new version, so this needs a repetition on an idle machine.
+
+| version | undisturbed | through the kill of a node |
+| --- | --- | --- |
+| 5f97a023 | 95, 97, 88, 54, 120, 69, 57, 52 | 144, 164, 118, 101, 377, 123, 6454, 107 |
+| With these changes | 59, 121, 401, 55, 46, 480, 51, 46 | 199, 886, 1660, 121, 132, 218, 86, 149 |
