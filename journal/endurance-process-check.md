@@ -35,7 +35,7 @@ The other changes are at least as strict, and the removed script for a stop duri
 ## Small jobs beside three large ones
 
 The 99th percentile of 200 requests at 20 per second, in ms, on three nodes with three threads each. The versions ran alternately, and other programs shared the cores.
-The goals are 80 and 140 ms. The quieter runs meet them, but the worst runs are all of the new version, so this needs a repetition on an idle machine.
+The goals are 80 and 140 ms. Both versions have outliers, the new one more of them, so this needs a repetition on an idle machine. The load fell toward the last runs.
 
 | version | undisturbed | through the kill of a node |
 | --- | --- | --- |
