@@ -84,6 +84,7 @@ describes the current release.
 | [Cuts and lookaheads](cut-and-lookahead-check.md), [analyses and rule keys](design-check.md) | What did faults and a second solver that were aimed at them find? |
 | [Late changes](late-changes-check.md) | Did changes that only their authors had tested hold? |
 | [Privacy](privacy-check.md), [resizes](resize-check.md) | Do roles, deletions and resizes hold under faults? |
+| [Endurance in simulation](endurance-check.md), [on processes](endurance-process-check.md) | Do stops, spills, replays and copies hold together? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
 | [Deployment](deployment.md) | How are containers, ARM and the Python client checked? |
 | [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
