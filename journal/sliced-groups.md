@@ -53,3 +53,8 @@ In `search_benchmark`, the Heart puzzle has 8.7 million positions per second and
 **That a node can be merged into a neighbor whose zones it contains.** Every path through it survives, but the neighbor inherits edges
 that no longer test the node's other zones. The Heart puzzle then never ended. A node is removable only if the two ends of each new edge
 cover its zones.
+
+## Two types with one name
+
+The generator's `GroupMember` had the name of a type of the forecast. With a sanitizer, the linker chose the other type's copy constructor, and three tests crashed; the optimized tests
+passed. The lint now reports a type that two headers define.

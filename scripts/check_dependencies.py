@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Prints each include in src/ that src/dependencies.toml does not allow, and then exits with 1."""
+"""Prints each include in src/ that src/dependencies.toml does not allow, and each type that two
+headers define, and then exits with 1."""
 
 import re
 import sys
@@ -30,5 +31,19 @@ def list_violations() -> list[str]:
     return violations
 
 
+def list_duplicate_types() -> list[str]:
+    """The linker silently merges the inline functions of two types with one name."""
+    repository = SOURCE_DIRECTORY.parent
+    first_paths: dict[tuple[str, str], Path] = {}
+    duplicates = []
+    for path in sorted([*SOURCE_DIRECTORY.rglob("*.h"), *(repository / "tests").rglob("*.h")]):
+        text = path.read_text()
+        namespace = " ".join(re.findall(r"^namespace (\S+) \{$", text, re.MULTILINE))
+        for name in re.findall(r"^(?:struct|class) (\w+)(?: final)? [:{]", text, re.MULTILINE):
+            if (first_path := first_paths.setdefault((namespace, name), path)) != path:
+                duplicates.append(f"{first_path} and {path} both define {name}")
+    return duplicates
+
+
 if __name__ == "__main__":
-    sys.exit("\n".join(list_violations()) or 0)
+    sys.exit("\n".join(list_violations() + list_duplicate_types()) or 0)

@@ -45,8 +45,8 @@ X  X  .  31 .  .  11 .  28 23 22
 """
 )";
 
-// The positions of a PositionGraph are in breadth-first order.
-std::vector<int> compute_depths(const PositionGraph& graph) {
+// The positions of a GoalDistanceGraph are in breadth-first order.
+std::vector<int> compute_depths(const GoalDistanceGraph& graph) {
   std::vector<int> depths(graph.positions.size(), kUnreachableGoal);
   depths[0] = 0;
   for (std::size_t index = 0; index < depths.size(); ++index) {
@@ -83,7 +83,7 @@ void verify_lot(Puzzle puzzle, std::uint64_t seed, LotCoverage& coverage) {
   std::mt19937_64 random(~seed);
   const RuleTable rules =
       random() % 8 == 0 ? draw_random_rules(puzzle, false, random) : RuleTable(puzzle);
-  std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxLotPositionCount);
+  std::optional<GoalDistanceGraph> graph = explore_positions(puzzle, rules, kMaxLotPositionCount);
   if (graph && seed % 3 == 0) {
     puzzle.goals = {draw_partial_goal(rules, graph->positions.back(), random)};
     graph = explore_positions(puzzle, rules, kMaxLotPositionCount);

@@ -8,17 +8,17 @@
 
 namespace neroli {
 
-std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
-                                               std::size_t max_position_count) {
+std::optional<GoalDistanceGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
+                                                   std::size_t max_position_count) {
   return explore_positions(puzzle, rules, max_position_count, {get_start_position(puzzle)});
 }
 
-std::optional<PositionGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
-                                               std::size_t max_position_count,
-                                               std::vector<Position> starts) {
+std::optional<GoalDistanceGraph> explore_positions(const Puzzle& puzzle, const RuleTable& rules,
+                                                   std::size_t max_position_count,
+                                                   std::vector<Position> starts) {
   reference::MoveGenerator reference_generator(puzzle);
   ScalarGenerator scalar_generator(rules);
-  PositionGraph graph{std::move(starts), {}, {}};
+  GoalDistanceGraph graph{std::move(starts), {}, {}};
   std::map<Position, std::size_t> indices;
   for (const Position& start : graph.positions) indices.emplace(start, indices.size());
   std::vector<std::size_t> queue;

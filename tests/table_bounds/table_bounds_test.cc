@@ -41,7 +41,7 @@ std::unique_ptr<BoundFamily> create_small_anonymous_family(const Puzzle& puzzle,
   return create_anonymous_family(puzzle, rules, space, std::array{5e3, 2e4, 1e5, 5e5, 2e6});
 }
 
-void verify_bounds(const PositionGraph& graph, const std::vector<MoveBound>& bounds,
+void verify_bounds(const GoalDistanceGraph& graph, const std::vector<MoveBound>& bounds,
                    bool is_consistent = true) {
   for (std::size_t index = 0; index < bounds.size(); ++index) {
     ASSERT_LE(bounds[index], graph.goal_distances[index]) << "inadmissible at index=" << index;
@@ -74,7 +74,7 @@ void verify_family(FamilyFactory create_family, std::uint64_t seed, FamilyCovera
   const Puzzle puzzle = generate_bound_puzzle(seed);
   const RuleTable rules =
       random() % 4 == 0 ? draw_random_rules(puzzle, random() % 2 == 0, random) : RuleTable(puzzle);
-  const std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
+  const std::optional<GoalDistanceGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
   if (!graph) return;
   const auto space = create_position_space(puzzle, rules, random() % 4 == 0 ? 12 : 63);
   const std::unique_ptr<BoundFamily> family = create_family(puzzle, rules, *space);
@@ -137,7 +137,7 @@ TEST(GreatestBoundTest, LastLevelIsTheGreaterOfBothLastLevels) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     const Puzzle puzzle = generate_bound_puzzle(seed);
     const RuleTable rules(puzzle);
-    const std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
+    const std::optional<GoalDistanceGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
     const auto space = create_position_space(puzzle);
     auto additive = create_additive_family(puzzle, rules, *space, std::array{1200.0, 4000.0});
     auto anonymous = create_anonymous_family(puzzle, rules, *space, std::array{5e3, 2e4});
@@ -177,7 +177,7 @@ TEST(LongDistanceTest, BoundsSaturateWithoutLosingConsistency) {
   std::fill(is_allowed.begin() + 2, is_allowed.end(), false);
   const RuleTable rules(puzzle);
   const auto space = create_position_space(puzzle);
-  const PositionGraph graph = explore_positions(puzzle, rules, kMaxGraphSize).value();
+  const GoalDistanceGraph graph = explore_positions(puzzle, rules, kMaxGraphSize).value();
   ASSERT_GT(graph.goal_distances[0], 254);
   for (const auto& family : {create_additive_family(puzzle, rules, *space),
                              create_anonymous_family(puzzle, rules, *space)}) {
@@ -187,7 +187,7 @@ TEST(LongDistanceTest, BoundsSaturateWithoutLosingConsistency) {
   }
 }
 
-void verify_solution(const PositionSpace& space, const PositionGraph& graph,
+void verify_solution(const PositionSpace& space, const GoalDistanceGraph& graph,
                      const std::vector<Key>& keys) {
   ASSERT_EQ(keys.front(), space.get_start_key());
   std::size_t index = 0;
@@ -206,7 +206,7 @@ TEST(BeamSearchTest, ReturnsLegalSolutionsAndOptimalOnesIfItDropsNothing) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     const Puzzle puzzle = generate_bound_puzzle(seed);
     const RuleTable rules(puzzle);
-    const std::optional<PositionGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
+    const std::optional<GoalDistanceGraph> graph = explore_positions(puzzle, rules, kMaxGraphSize);
     const auto space = create_position_space(puzzle, seed % 4 == 0 ? 12 : 63);
     const auto family = create_small_additive_family(puzzle, rules, *space);
     if (!graph || !family) continue;

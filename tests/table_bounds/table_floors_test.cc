@@ -42,7 +42,7 @@ void append_legal_positions(const AbstractBoard& board, Position& prefix,
 }
 
 std::vector<int> look_up_positions(const AbstractBoard& board, const AnonymousPlan& plan,
-                                   const AnonymousTable& table, const PositionGraph& graph) {
+                                   const AnonymousTable& table, const GoalDistanceGraph& graph) {
   std::vector<int> bounds;
   for (const Position& position : graph.positions) {
     std::vector<Slot> slots;
@@ -77,7 +77,7 @@ struct FloorCoverage {
 
 // Returns true if the floors raise the bound of a solvable position.
 bool verify_floors(const AbstractBoard& board, const AnonymousPlan& plan,
-                   const AnonymousTable& table, const PositionGraph& graph,
+                   const AnonymousTable& table, const GoalDistanceGraph& graph,
                    FloorCoverage& coverage) {
   const std::vector<int> bounds = look_up_positions(board, plan, table, graph);
   const std::vector<int> plain_bounds =

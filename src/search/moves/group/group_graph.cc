@@ -14,7 +14,7 @@ using ZoneBits = std::bitset<64 * ZoneMap::kWordCounts.back()>;
 
 class GroupGraphBuilder {
  public:
-  GroupGraphBuilder(const GroupTables& tables, std::span<const GroupMember> members)
+  GroupGraphBuilder(const GroupTables& tables, std::span<const GroupPiece> members)
       : tables_(tables), members_(members) {}
 
   std::optional<GroupGraph> build_graph(std::span<const CellIndex> stops) && {
@@ -166,7 +166,7 @@ class GroupGraphBuilder {
   }
 
   const GroupTables& tables_;
-  std::span<const GroupMember> members_;
+  std::span<const GroupPiece> members_;
   std::vector<Node> nodes_;
   std::map<CellIndex, std::size_t> node_by_anchor_;
   std::map<std::array<std::uint16_t, 4>, std::uint16_t> condition_by_operands_;
@@ -176,7 +176,7 @@ class GroupGraphBuilder {
 }  // namespace
 
 std::optional<GroupGraph> build_group_graph(const GroupTables& tables,
-                                            std::span<const GroupMember> members,
+                                            std::span<const GroupPiece> members,
                                             std::span<const CellIndex> stops) {
   return GroupGraphBuilder(tables, members).build_graph(stops);
 }

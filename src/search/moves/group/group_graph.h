@@ -12,11 +12,11 @@
 
 namespace neroli {
 
-struct GroupMember {
+struct GroupPiece {
   std::size_t class_index = 0;
   int offset = 0;  // Of its anchor from the carrier's.
 
-  auto operator<=>(const GroupMember&) const = default;
+  auto operator<=>(const GroupPiece&) const = default;
 };
 
 // The translations of one group. A node is an anchor of its carrier.
@@ -43,7 +43,7 @@ struct GroupGraph {
 // Returns nothing if the graph needs over kMaxConjunctionCount conjunctions.
 // Precondition: `stops` has every anchor on which the group can stop, and members[0].offset is 0.
 std::optional<GroupGraph> build_group_graph(const GroupTables& tables,
-                                            std::span<const GroupMember> members,
+                                            std::span<const GroupPiece> members,
                                             std::span<const CellIndex> stops);
 
 }  // namespace neroli

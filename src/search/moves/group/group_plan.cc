@@ -69,7 +69,7 @@ class GroupPlanner {
     kind_by_class_.push_back(kind_index);
   }
 
-  [[nodiscard]] std::size_t find_placement(const GroupMember& member, CellIndex anchor) const {
+  [[nodiscard]] std::size_t find_placement(const GroupPiece& member, CellIndex anchor) const {
     return plan_.kinds[kind_by_class_[member.class_index]].first_placement +
            tables_.classes[member.class_index].anchors[anchor + member.offset].rank;
   }
@@ -106,7 +106,7 @@ class GroupPlanner {
 
   bool add_carrier_stop(std::size_t class_index, CellIndex anchor) {
     const std::vector<std::uint64_t>& pockets = tables_.classes[class_index].pocket_zones;
-    std::vector<GroupMember> candidates;
+    std::vector<GroupPiece> candidates;
     if (!pockets.empty()) {
       const ZoneList pocket = tables_.zones.list_zones(pockets, anchor);
       for (const GroupPlan::Kind& kind : plan_.kinds) {
@@ -117,14 +117,14 @@ class GroupPlanner {
         }
       }
     }
-    std::vector<GroupMember> members;
+    std::vector<GroupPiece> members;
     return add_subsets(anchor, members, {}, {class_index, 0}, candidates);
   }
 
   // Adds `anchor` as a stop of `members`, `member` and each subset of `candidates` that can be in
   // one position. `zones` are those of `members`.
-  bool add_subsets(CellIndex anchor, std::vector<GroupMember>& members, const ZoneList& zones,
-                   const GroupMember& member, std::span<const GroupMember> candidates) {
+  bool add_subsets(CellIndex anchor, std::vector<GroupPiece>& members, const ZoneList& zones,
+                   const GroupPiece& member, std::span<const GroupPiece> candidates) {
     std::size_t& unused_piece_count = unused_piece_counts_[kind_by_class_[member.class_index]];
     const ZoneList& member_zones = plan_.zones_by_placement[find_placement(member, anchor)];
     ZoneList all_zones;
@@ -146,16 +146,16 @@ class GroupPlanner {
     return true;
   }
 
-  bool add_group(const std::vector<GroupMember>& members, std::span<const CellIndex> stops) {
+  bool add_group(const std::vector<GroupPiece>& members, std::span<const CellIndex> stops) {
     if (stops.size() == 1) return true;
     std::optional<GroupGraph> graph = build_group_graph(tables_, members, stops);
     if (!graph) return false;
     GroupPlan::Group group{members, {}, *std::move(graph), {}};
     graph_size_ += group.graph.anchors.size() + group.graph.conjunctions.size();
-    for (const GroupMember& member : members)
+    for (const GroupPiece& member : members)
       group.member_kinds.push_back(kind_by_class_[member.class_index]);
     for (const CellIndex anchor : stops) {
-      for (const GroupMember& member : members)
+      for (const GroupPiece& member : members)
         group.member_placements.push_back(
             static_cast<std::uint16_t>(find_placement(member, anchor)));
     }
@@ -184,7 +184,7 @@ class GroupPlanner {
   GroupPlan plan_;
   std::vector<std::size_t> kind_by_class_;
   std::vector<std::size_t> unused_piece_counts_;  // By kind: those that are not in `members`.
-  std::map<std::vector<GroupMember>, std::vector<CellIndex>> stops_by_members_;
+  std::map<std::vector<GroupPiece>, std::vector<CellIndex>> stops_by_members_;
   std::size_t stop_zone_count_ = 0;
   std::size_t graph_size_ = 0;
 };

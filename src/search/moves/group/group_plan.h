@@ -33,7 +33,7 @@ struct GroupPlan {
 
   // The carriers of one kind, each with the same kinds of pieces at the same offsets, or with none.
   struct Group {
-    std::vector<GroupMember> members;  // The carrier is first.
+    std::vector<GroupPiece> members;  // The carrier is first.
     std::vector<std::size_t> member_kinds;
     GroupGraph graph;
     std::vector<std::uint16_t> member_placements;  // Of kinds, by stop of `graph` and by member.
