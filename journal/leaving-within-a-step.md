@@ -69,3 +69,15 @@ The simulated times are from before the driver stopped the lookahead first. The 
 `bench/failures slow-node --nodes 4 --workload sliding-piece-2g` ran only on a machine with a load of 120 to 150 on 32 cores. It gave 1.00 and 1.27, and 1.01 for the build before these changes,
 so **these runs show neither the target of 1.05 nor a gain.** Both retired the node 4 to 5 s after the conversion, and the handover took another 3 s. What limits that is the first step of matrices: its
 tasks build tables, and take a second or more on the slow node. The evidence needs three of them, and the handover waits for a fourth. Smaller tasks in that step, or stopping the running one, would shorten both.
+
+## On an idle machine
+
+Three later runs, with [the revised rules](rounds-on-64-machines.md#gatehouse-slide-again) and eight cores per case. One of five nodes is five times slower; the ratio is over the other four alone.
+
+| workload | ratios |
+| --- | --- |
+| `sliding-step-2g` | 1.01, 1.07, 1.03 |
+| `sliding-piece-2g` | 1.00, 0.93, 1.00 |
+
+SIGTERM ended a node of the second workload in 0.75 to 0.99 s, without a recovery. Over the 58 cases of `bench/compare`, the changes for long searches together left the time at 1.00 and the memory at 1.01.
+Six short cases took 1.13 to 1.18 times as long; they were not profiled.
