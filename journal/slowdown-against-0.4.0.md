@@ -60,3 +60,8 @@ The other ten cases are at 0.79 to 1.07. These options were not built:
 | No claim record on a single node. | It saves one sync, but concurrent submissions and imports still need a lock, which would be a second protocol. |
 | Start the search during the claim. | The scheduler would hold a job that no node may store yet. |
 | Digest each bucket of labels just before it is decoded. | Not measured. It would save a pass over memory. |
+
+## After the changes for long searches
+
+At babc9972, the geometric means over 0.4.0 were 0.87 for time and 0.75 for memory, but 19 of 58 cases exceeded 1.1. The host was disturbed: it withheld a fifth as much
+processor time as the run used, and many worst runs were 1.5 times their medians. The worst cases were small jobs over HTTP, at 2.02, 1.49 and 1.48. The comparison needs a quiet host.

@@ -1,6 +1,7 @@
 #include "api/router.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <tuple>
@@ -12,6 +13,7 @@
 #include "api/recovery_route.h"
 #include "api/request_parser.h"
 #include "api/revocation_route.h"
+#include "jobs/job_record.h"
 #include "web/assets.h"
 
 namespace neroli {
@@ -276,8 +278,15 @@ class Router final : public HttpHandler {
     if (token_digest.empty() || is_local_answer_due()) return serve_call(route, call);
     context_.service.read_revocation(token_digest, [=, &route](const ServiceResult<bool>& result) {
       const auto* const error = std::get_if<ServiceError>(&result);
-      if (error != nullptr && !is_local_answer_due())
+      if (error != nullptr && !is_local_answer_due()) {
+        // The route, which logs a job's cancellation or deletion, does not run.
+        if (route.method != "GET" && parse_job_id(call->job_id)) {
+          spdlog::info(
+              "{} {} of job {} is requested with the token {:?}, which no majority confirms",
+              route.method, route.path, call->job_id, call->principal.name);
+        }
         return call->respond(convert_service_error(*error).create_response());
+      }
       if (error == nullptr && std::get<bool>(result))
         return call->respond(create_revocation_error().create_response());
       serve_call(route, call);

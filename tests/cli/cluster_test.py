@@ -8,6 +8,7 @@ import socket
 import stat
 import subprocess
 import threading
+import time
 import tomllib
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -118,6 +119,9 @@ class RunningClusterTest(CommandTest):
             os.kill(process_id, signal.SIGKILL)
         self.assertEqual(request_cancellation(job_id), 503)
         self.assertIn(f'job {job_id} is requested with the token "other"', log_path.read_text())
+        time.sleep(1)  # The token's lease ends.
+        self.assertEqual(request_cancellation("f" * 64), 503)
+        self.assertIn(f'{"f" * 64} is requested with the token "other"', log_path.read_text())
 
     def test_stored_result_is_announced_unless_forced(self):
         solve = ("solve", PARKING, "--config", "main/cluster.toml")
