@@ -84,5 +84,5 @@ Six short cases took 1.13 to 1.18 times as long; they were not profiled.
 
 ## A stalled driver is not fixed
 
-`stop-during-stall` passed in three CI runs, and then a stop took 17.9 s against its limit of 15. Three attempts in turn ended after about 5 s each, because the stalled former driver
+`stop-during-stall` passed in two CI runs, and then a stop took 17.9 s against its limit of 15. Three attempts in turn ended after about 5 s each, because the stalled former driver
 got almost no processor time; the log suggests that it was used again as a source. The test is again the expected failure that it was in 0.4.1, with the same limit. Excluding such a node as a source is untried.
