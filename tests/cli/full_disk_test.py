@@ -3,6 +3,7 @@
 The tests run in a mount namespace.
 """
 
+import errno
 import fcntl
 import os
 import shutil
@@ -48,15 +49,18 @@ class FullDiskTest(ServiceCase):
         return self.write_file(f"main/node-0/positions/{job_id}-0", "0" * (4 << 20))
 
     def fill_volume(self):
-        (self.volume / "filler").write_bytes(bytes(shutil.disk_usage(self.volume).free))
+        # The log of a running node can take a page after a measurement of the free space.
+        with self.assertRaisesRegex(OSError, os.strerror(errno.ENOSPC)):
+            (self.volume / "filler").write_bytes(bytes(shutil.disk_usage(self.volume).total))
 
     def test_node_removes_the_files_of_a_running_job(self):
         self.start_nodes("main/node-0")
         job_id = self.submit_large_job()
+        self.wait_until_running(job_id, CONFIG_OPTION)
         self.write_position_file(job_id)
         self.fill_volume()
         self.run_cluster("up")
-        self.assertEqual(self.get_job(job_id, CONFIG_OPTION)["state"], "running")
+        self.wait_until_running(job_id, CONFIG_OPTION)
         self.run_neroli("cancel", job_id, CONFIG_OPTION)
 
     def test_node_removes_its_files_without_a_majority(self):

@@ -93,7 +93,7 @@ class LocalResizeTest(ResizeCase):
             "the search is distributed",
         )
         self.run_cluster("resize", "--local", 3, "--base-port", port)
-        self.assertEqual(self.get_job(job_id)["state"], "running")
+        self.wait_until_running(job_id)
         self.assert_healthy_nodes([3, 4, 5])
         self.assertEqual(client.wait(), 0)
         job = self.get_job(job_id)

@@ -95,6 +95,16 @@ class CommandTest(unittest.TestCase):
         self.assertEqual(process.returncode, 0 if "result" in job else 1, process.stderr)
         return job
 
+    def wait_until_running(self, job_id, *arguments):
+        """A running job reads as queued on a node whose request to the driver gets no reply."""
+
+        def is_running():
+            job = self.get_job(job_id, *arguments)
+            self.assertIn(job["state"], ("queued", "running"), job)
+            return job["state"] == "running"
+
+        wait_until(is_running, f"job {job_id} is running")
+
     def write_file(self, name, text):
         path = self.directory / name
         path.parent.mkdir(exist_ok=True)
