@@ -148,7 +148,7 @@ Membership and catch-up, at a load average of 30 to 160 and commit d3f4aad. Sing
 
 ## Load balancing
 
-[`balance_benchmark`](../docs/benchmark.md#load-balancing) at commit `97af1e9`, on a loaded machine:
+[`balance_benchmark`](../docs/benchmark.md#parts-of-the-search) at commit `97af1e9`, on a loaded machine:
 
 | workload | members | `imbalance` | `migrated_B` | `report_B` | `balancing_us` |
 | --- | ---: | ---: | ---: | ---: | ---: |
