@@ -4,9 +4,11 @@
  * Four positions lie in two bands, and are connected in any way. A set of positions is a bit mask.
  * A step completes a band from the inner moves of its previous depth and from its candidates, and
  * sends the crossing moves of the result. It omits one whose target has an inner neighbor that the
- * same kind of move reaches from a parent. Before any step, any bands replace their input with their
- * seed of the next step, while the others keep theirs. That is also the cut of a running step
- * (src/engine/round/step_cut.h), whose runs can still hold candidates of its finished bands.
+ * same kind of move reaches from a parent. It also omits the exclusive move of an arrival, a
+ * candidate that such a move has reached (MatrixPlan::exclusive_moves). Seeds are no arrivals.
+ * Before any step, any bands replace their input with their seed of the next step, while the others
+ * keep theirs. That is also the cut of a running step (src/engine/round/step_cut.h), whose runs can
+ * still hold candidates of its finished bands.
  *
  * Property: every step leaves exactly the two depths of a breadth-first search.
  */
@@ -20,7 +22,7 @@ byte neighbors[POSITION_COUNT];
 byte depths[POSITION_COUNT + 3]; /* Ghost. */
 
 /* The input of a step, by role. */
-byte older, previous, candidates, passed_on;
+byte older, previous, candidates, arrivals, passed_on;
 
 inline connect(first, second) {
   if
@@ -47,6 +49,7 @@ inline load_seeds(bands) {
 #ifndef OMIT_FILTER_OF_PARTIAL_RUNS
   candidates = candidates & ~bands;
 #endif
+  arrivals = arrivals & candidates;
   candidates = candidates | DEPTH(depth) & bands;
 #if defined(OMIT_SEPARATE_ROLE)
   previous = previous | DEPTH(depth - 1) & bands
@@ -55,7 +58,7 @@ inline load_seeds(bands) {
 #endif
 }
 
-/* The only inner neighbor of a position is position ^ 1. */
+/* The only inner neighbor of a position is position ^ 1. Its exclusive move is to position ^ 2. */
 inline run_step() {
   completed = candidates;
   for (position : 0 .. POSITION_COUNT - 1) {
@@ -63,23 +66,28 @@ inline run_step() {
   }
   completed = completed & ~(older | previous);
   candidates = 0;
+  next_arrivals = 0;
   for (position : 0 .. POSITION_COUNT - 1) {
     for (target : 0 .. POSITION_COUNT - 1) {
       if
       :: HAS(completed, position) && position / 2 != target / 2 && HAS(neighbors[position], target) &&
+         !(HAS(arrivals, position) && target == (position ^ 2)) &&
          !(HAS(previous, position ^ 1) && HAS(neighbors[position ^ 1], target ^ 1) &&
-           HAS(neighbors[target], target ^ 1)) -> candidates = candidates | 1 << target
+           HAS(neighbors[target], target ^ 1)) ->
+         candidates = candidates | 1 << target;
+         next_arrivals = next_arrivals | (target == (position ^ 2)) << target
       :: else
       fi
     }
   }
+  arrivals = next_arrivals;
   older = previous | passed_on;
   previous = completed;
   passed_on = 0
 }
 
 active proctype Search() {
-  byte depth, position, target, completed, seeded;
+  byte depth, position, target, completed, next_arrivals, seeded;
 
   connect(0, 1); connect(0, 2); connect(0, 3); connect(1, 2); connect(1, 3); connect(2, 3);
   d_step { search_breadth_first() }

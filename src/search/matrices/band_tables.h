@@ -93,7 +93,10 @@ struct BandTables {
   // By side and parity: the NeighborLists, which all bands with an equal strip share.
   std::array<std::array<SharedWords, 2>, 2> neighbors{};
   std::uint32_t max_neighbor_count = 0;
-  std::array<ProductSet, 2> product_sets{};  // By side.
+  // By side. If the plan has exclusive moves, these are only their products, and all others are in
+  // `other_products`, which pick the stored side.
+  std::array<ProductSet, 2> product_sets{};
+  ProductSet other_products{};
   // By matrix index modulo 4, if the band has a goal position: for each line of the stored side,
   // the offset of the bitmap of its goal positions.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};

@@ -41,6 +41,7 @@ class CrossingFinder {
       parity_bits += mapped.parity_change * get_parity_bit(side);
     }
     const bool is_inner_move = lines_[source_side].is_inner_move(move);
+    const bool is_exclusive = std::ranges::count(plan_.exclusive_moves, move.swept_cells) > 0;
     for (const Handover& handover : handovers) {
       const auto column_maps = list_maps(groups[kSuffixSide]++);
       for (const std::uint32_t row_map : list_maps(groups[kPrefixSide]++)) {
@@ -55,7 +56,7 @@ class CrossingFinder {
             list_.crossings.push_back(
                 {(target * kMatricesPerBand) +
                      (parity_bits ^ (handover.taken.parity * (kMatricesPerBand - 1))),
-                 maps});
+                 maps, is_exclusive});
           }
         }
       }

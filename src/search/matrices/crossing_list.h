@@ -25,6 +25,7 @@ struct CrossingList {
   struct Crossing {
     MatrixIndex target_matrix = 0;        // Of the source matrix with even rows and columns.
     std::array<std::uint32_t, 2> maps{};  // By side, in CrossingList::maps.
+    bool is_exclusive = false;            // See MatrixPlan::exclusive_moves.
   };
 
   // The lines that stay in their strip under an inner move that others leave it by.

@@ -195,11 +195,13 @@ HWY_INLINE void apply_shuffles(const Product& product, const std::uint32_t* word
   }
 }
 
+// `target_flag` is kArrivalFlag or 0.
 HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const ProductSet& set,
-                                             Side side, MatrixScratch& scratch,
-                                             SuccessorBuffer& successors) {
+                                             Side side, MatrixIndex target_flag,
+                                             MatrixScratch& scratch, SuccessorBuffer& successors) {
   constexpr std::size_t kPrefetchDistance = 3;
   constexpr std::size_t kPrefetchedLineCount = 3;
+  if (set.product_count == 0) return;
   const std::uint8_t* const line_bits = find_nonzero_lines(visit.layout, side, scratch);
   const std::span<const ActiveProduct> active_products =
       pick_lines(visit, set, side, line_bits, scratch);
@@ -218,7 +220,7 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
       __builtin_prefetch(shuffles + product.shuffles + (line * kPanelWordCount));
   };
   while (prefetched_count < kPrefetchDistance) prefetch_product();
-  const MatrixIndex parity_bits = visit.matrix % kMatricesPerBand;
+  const MatrixIndex target_bits = (visit.matrix % kMatricesPerBand) + target_flag;
   CrossingPruner pruner(visit, set, side, scratch);
   RecordWords lines(picked_lines, picked_lines);
   for (const ActiveProduct& active : active_products) {
@@ -238,15 +240,18 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
     } else {
       apply_shuffles(product, words, panels, lines, output);
     }
-    successors.end_batch(product.target_matrix ^ parity_bits, output);
+    successors.end_batch(product.target_matrix ^ target_bits, output);
   }
 }
 
-void move_across_cut(const MatrixVisit& visit, MatrixScratch& scratch,
-                     SuccessorBuffer& successors) {
+void move_across_cut(const MatrixVisit& visit, const CompletedMatrix& completed,
+                     MatrixScratch& scratch, SuccessorBuffer& successors) {
+  apply_products(visit, visit.tables->other_products, visit.layout.stored_side, 0, scratch,
+                 successors);
+  prepare_product_sets(visit, completed, scratch);
   for (const Side side : {kSuffixSide, kPrefixSide}) {
-    const ProductSet& set = get_product_set(visit, side);
-    if (set.product_count > 0) apply_products(visit, set, side, scratch, successors);
+    apply_products(visit, get_product_set(visit, side), side,
+                   visit.has_exclusive_moves ? kArrivalFlag : 0, scratch, successors);
   }
 }
 
@@ -264,8 +269,9 @@ HWY_EXPORT(get_target_shape);
 
 VectorShape get_vector_shape() { return HWY_DYNAMIC_DISPATCH(get_target_shape)(); }
 
-void send_crossings(const MatrixVisit& visit, MatrixScratch& scratch, SuccessorBuffer& successors) {
-  HWY_DYNAMIC_DISPATCH(move_across_cut)(visit, scratch, successors);
+void send_crossings(const MatrixVisit& visit, const CompletedMatrix& completed,
+                    MatrixScratch& scratch, SuccessorBuffer& successors) {
+  HWY_DYNAMIC_DISPATCH(move_across_cut)(visit, completed, scratch, successors);
 }
 
 }  // namespace neroli

@@ -121,35 +121,62 @@ std::size_t apply_inner_moves(MatrixVisit& visit, const DenseMatrix& matrix) {
   return column_word_count;
 }
 
+// Adds `views` to `matrix`, and returns about the number of words that they add to its columns.
+std::size_t add_candidates(const MatrixVisit& visit, std::span<const RecordView> views,
+                           const DenseMatrix& matrix) {
+  std::size_t word_count = 0;
+  for (const RecordView& view : views) {
+    (*visit.read_digests)[kCandidateRole] += compute_record_digest(view);
+    const PanelRecord record = unpack_record(view.payload, matrix.scratch.rows, {0, matrix.area});
+    matrix.add_panels(record);
+    word_count += record.words.size() / 2;
+  }
+  return word_count;
+}
+
+// Returns the union of the visit's arrivals, as rows. `matrix` is zero before and after.
+PanelRecord merge_arrivals(const MatrixVisit& visit, const DenseMatrix& matrix) {
+  if (visit.arrivals.empty()) return {};
+  const Side side = visit.layout.stored_side;
+  const std::size_t column_word_count = add_candidates(visit, visit.arrivals, matrix);
+  matrix.take_flags();
+  transpose_side<true>(matrix, get_other_side(side), column_word_count);
+  return matrix.encode_panels<true>(visit.layout.get_range(side), matrix.scratch.arrivals);
+}
+
 CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   const DenseMatrix matrix(visit.layout, scratch);
   const Side side = visit.layout.stored_side;
   const PanelRange range = visit.layout.get_range(side);
+  const PanelRecord arrivals = merge_arrivals(visit, matrix);
   std::size_t column_word_count = apply_inner_moves(visit, matrix);
-  const auto read_record = [&](RunRole role, const RecordView& view, PanelRange record_range) {
-    (*visit.read_digests)[role] += compute_record_digest(view);
-    return unpack_record(view.payload, scratch.rows, record_range);
-  };
-  for (const RecordView& view : visit.candidates) {
-    const PanelRecord record = read_record(kCandidateRole, view, {0, matrix.area});
-    matrix.add_panels(record);
-    column_word_count += record.words.size() / 2;
-  }
+  matrix.add_panels(arrivals);
+  column_word_count += add_candidates(visit, visit.candidates, matrix);
   matrix.take_flags();
   transpose_side<true>(matrix, get_other_side(side), column_word_count);
   for (const PanelRecord& record : visit.previous) matrix.remove_panels(record);
-  for (const RecordView& view : visit.older)
-    matrix.remove_panels(read_record(kOlderRole, view, range));
+  for (const RecordView& view : visit.older) {
+    (*visit.read_digests)[kOlderRole] += compute_record_digest(view);
+    matrix.remove_panels(unpack_record(view.payload, scratch.rows, range));
+  }
 
-  CompletedMatrix completed{.rows = matrix.encode_panels<false>(range, scratch.rows)};
+  CompletedMatrix completed{.rows = matrix.encode_panels<false>(range, scratch.rows),
+                            .arrivals = arrivals};
   if (completed.rows.headers.empty()) return completed;
   completed.position_count = count_positions(completed.rows.words, scratch.rows.words);
   if (visit.tables->goal_masks[0] != 0)
     completed.goal_count = count_goals(visit, completed.rows, matrix.panels);
   matrix.take_flags();
+  return completed;
+}
+
+void prepare_picked_lines(const MatrixVisit& visit, const CompletedMatrix& completed,
+                          MatrixScratch& scratch) {
+  const DenseMatrix matrix(visit.layout, scratch);
+  const Side side = visit.layout.stored_side;
+  matrix.remove_panels(completed.arrivals);
   if (get_product_set(visit, get_other_side(side)).product_count > 0)
     transpose_side<false>(matrix, side, completed.rows.words.size());
-  return completed;
 }
 
 PanelRecord select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
@@ -183,12 +210,18 @@ HWY_AFTER_NAMESPACE();
 namespace neroli {
 
 HWY_EXPORT(run_completion);
+HWY_EXPORT(prepare_picked_lines);
 HWY_EXPORT(select_goal_panels);
 HWY_EXPORT(clear_panels);
 HWY_EXPORT(merge_panels);
 
 CompletedMatrix complete_matrix(MatrixVisit& visit, MatrixScratch& scratch) {
   return HWY_DYNAMIC_DISPATCH(run_completion)(visit, scratch);
+}
+
+void prepare_product_sets(const MatrixVisit& visit, const CompletedMatrix& completed,
+                          MatrixScratch& scratch) {
+  HWY_DYNAMIC_DISPATCH(prepare_picked_lines)(visit, completed, scratch);
 }
 
 PanelRecord select_goals(const MatrixVisit& visit, const PanelRecord& rows,

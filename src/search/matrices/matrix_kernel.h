@@ -22,15 +22,18 @@ struct MatrixVisit {
   MatrixLayout layout;
   MatrixIndex matrix = 0;
   std::uint32_t move_parity = 0;
+  bool has_exclusive_moves = false;
   // By side: the previous depth of the matrix that its inner moves come from. Both are rows. With
   // `owners`, complete_matrix replaces those of the columns with their transposition.
   std::array<std::vector<PanelRecord>, 2> parents;
   std::vector<PanelRecord> previous;  // The previous depth of this matrix.
   std::vector<RecordView> older;      // The depth before that.
   std::vector<RecordView> candidates;
-  // complete_matrix adds the digests of those two, each of which brings its record into the cache.
+  std::vector<RecordView> arrivals;  // The candidates with kArrivalFlag.
+  // complete_matrix adds the digests of those three, each of which brings its record into the
+  // cache.
   RoleArray<KeyDigest>* read_digests = nullptr;
-  // By band, or empty if there is one owner. Products for other owners are pruned.
+  // By band, or empty. Products for other owners are pruned.
   std::span<const std::uint32_t> owners;
 };
 
@@ -48,13 +51,14 @@ struct MatrixScratch {
   WordArray strips;       // Of a SquareTransposer.
   RecordBuffer rows;      // Of the completed matrix, and of a payload before that.
   RecordBuffer parent_columns;
+  RecordBuffer arrivals;
   std::array<WordArray, 3> lists;  // Temporary.
   std::array<WordArray, 5> pruning_lists;
   PrefetchQueue prefetches;  // What the next visits read.
 
   [[nodiscard]] std::size_t get_byte_count() const {
-    std::size_t byte_count =
-        panels.get_byte_count() + rows.get_byte_count() + parent_columns.get_byte_count();
+    std::size_t byte_count = panels.get_byte_count() + rows.get_byte_count() +
+                             parent_columns.get_byte_count() + arrivals.get_byte_count();
     for (const WordArray& array : lists) byte_count += array.get_byte_count();
     for (const WordArray& array : pruning_lists) byte_count += array.get_byte_count();
     return byte_count;
@@ -64,6 +68,7 @@ struct MatrixScratch {
 // Positions of one matrix.
 struct CompletedMatrix {
   PanelRecord rows;
+  PanelRecord arrivals;  // The union of MatrixVisit::arrivals, as rows.
   std::uint64_t position_count = 0;
   std::uint64_t goal_count = 0;
 };
@@ -78,8 +83,14 @@ CompletedMatrix complete_matrix(MatrixVisit& visit, MatrixScratch& scratch);
 // Precondition: they are those of the completed matrix, and its goal_count is positive.
 PanelRecord select_goals(const MatrixVisit& visit, const PanelRecord& rows, MatrixScratch& scratch);
 
-// Applies the products to the completed matrix.
-void send_crossings(const MatrixVisit& visit, MatrixScratch& scratch, SuccessorBuffer& successors);
+// Applies the products to the completed matrix, which loses its arrivals.
+void send_crossings(const MatrixVisit& visit, const CompletedMatrix& completed,
+                    MatrixScratch& scratch, SuccessorBuffer& successors);
+
+// A part of send_crossings. It removes the arrivals, whose exclusive moves lead back, and gives the
+// matrix its columns if a product picks them.
+void prepare_product_sets(const MatrixVisit& visit, const CompletedMatrix& completed,
+                          MatrixScratch& scratch);
 
 // Leaves zeros in place of the completed matrix.
 void clear_matrix(const MatrixVisit& visit, MatrixScratch& scratch);

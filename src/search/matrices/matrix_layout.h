@@ -27,6 +27,9 @@ constexpr std::uint32_t get_side_parity(MatrixIndex matrix, Side side) {
   return matrix / get_parity_bit(side) % 2;
 }
 
+// Added to the MatrixIndex of a record whose positions exclusive moves have reached.
+inline constexpr MatrixIndex kArrivalFlag = 1U << 31;
+
 // One position.
 struct MatrixBit {
   MatrixIndex matrix = 0;

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -59,6 +60,27 @@ std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const 
   return nodes;
 }
 
+// If one-cell pieces leave one cell empty, moves on disjoint cells need different empty cells. The
+// level of the cut is then a cell's index.
+std::vector<CellSet> list_exclusive_moves(const MatrixPlan& plan) {
+  const std::size_t word_length = plan.graph.get_levels().size() - 1;
+  if (plan.board.get_empty_count() != 1 ||
+      std::cmp_not_equal(word_length, count_cells(plan.board.get_all_cells())))
+    return {};
+  const auto is_in_prefix = [&](ItemIndex item) {
+    return std::cmp_less(find_first_cell(plan.board.get_item(item).cells), plan.cut_level);
+  };
+  std::vector<CellSet> exclusive_moves;
+  CellSet used_cells = 0;
+  for (const ItemMove& move : std::views::join(plan.rules.moves)) {
+    if (!is_in_prefix(move.source) || is_in_prefix(move.target) ||
+        (move.swept_cells & used_cells) != 0)
+      continue;
+    used_cells |= exclusive_moves.emplace_back(move.swept_cells);
+  }
+  return exclusive_moves;
+}
+
 // Prefers the side with fewer panels. Inner moves of the other side need two transpositions, unless
 // it has no empty cell, and so no such move.
 Side choose_stored_side(const std::array<ByParity, 2>& line_counts,
@@ -104,6 +126,7 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
       move_parity(puzzle.metric == Metric::kStep || board.has_permutation_parity() ? 1 : 0),
       cut_level(choose_cut_level(board, graph)),
       blocks_by_node(get_cut().node_count) {
+  exclusive_moves = list_exclusive_moves(*this);
   const std::uint32_t max_area = choose_max_area(graph) >> (parameters / kOrientationCount);
   require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
   blocks.reserve(get_cut().node_count);

@@ -95,6 +95,9 @@ struct MatrixPlan {
   std::vector<MatrixBlock> blocks;          // Ascending by band.
   std::vector<MatrixBlock> blocks_by_node;  // From the first node of the cut.
   std::vector<ByParity> boundaries;         // Between the strips of the blocks.
+  // The swept cells of the exclusive moves. These cross the cut, and no position has two of them.
+  // The exclusive move of a position that one has reached is therefore the reverse move.
+  std::vector<CellSet> exclusive_moves;
 
   [[nodiscard]] const WordGraph::Level& get_cut() const { return graph.get_levels()[cut_level]; }
   [[nodiscard]] const MatrixBlock& get_node_block(WordGraph::NodeIndex node) const {

@@ -147,6 +147,59 @@ TEST(MatrixRepresentationTest, TilesOfBothPermutationParitiesHaveSeparateMatrice
   }
 }
 
+// A cell next to the cut of the first boards has two crossings. The last two have identical
+// squares.
+TEST(MatrixRepresentationTest, OmittingTheReverseOfExclusiveMovesChangesNoCount) {
+  constexpr std::size_t kDepthCount = 24;
+  for (const Puzzle& puzzle :
+       {create_tray("step", "['ABC', 'DEF', 'GH.']"), create_tray("slide", "['ABCDE', 'FGHI.']"),
+        create_tray("piece", "['ABC', 'D#E', 'FG.', 'HI#']"),
+        parse_toml_puzzle(
+            "metric = 'step'\nstart = ['ABC', 'DEF', 'GH.']\ngoal = ['...', '...', 'B.A']")
+            .puzzle,
+        parse_toml_puzzle(
+            "metric = 'piece'\nstart = ['ABC', 'DEF', 'GH.']\ngoal = ['...', '...', 'B.A']")
+            .puzzle}) {
+    const auto space = create_position_space(puzzle);
+    const auto expected_counts =
+        count_first_depths(*create_position_representation(space), *space, kDepthCount);
+    for (const MatrixParameters parameters : {0U, 4U, 15 * kOrientationCount}) {
+      const auto plan = std::make_shared<const MatrixPlan>(
+          puzzle, parameters, MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000});
+      EXPECT_EQ(
+          count_first_depths(*create_matrix_representation(plan, space, MemoryAccountant(1 << 30)),
+                             *space, kDepthCount, {{0, plan->band_count / 2}, {0, 1}}),
+          expected_counts)
+          << "parameters=" << parameters;
+    }
+  }
+}
+
+TEST(MatrixRepresentationTest, ExclusiveMovesSendNoCandidateBackToThePreviousDepth) {
+  const Puzzle puzzle = create_tray("step", "['ABC', 'DEF', 'GHI', 'JK.']");
+  const auto space = create_position_space(puzzle);
+  const auto plan = std::make_shared<const MatrixPlan>(
+      puzzle, 0, MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000});
+  ASSERT_EQ(plan->exclusive_moves.size(), 3);
+  const auto representation = create_matrix_representation(plan, space, MemoryAccountant(1 << 30));
+  const std::unique_ptr<DepthStepper> stepper = representation->create_stepper(2 << 20);
+  const PartitionMap partition_map;
+  const auto run_step = [&](const RoleRuns& runs) {
+    StepInput input{.intervals = {PrefixInterval{}}, .partition_map = &partition_map};
+    assign_input_slices(runs, input);
+    return stepper->run_step(input);
+  };
+  RoleRuns runs;
+  runs[kCandidateRole] =
+      representation->encode_keys(kCandidateRole, space->get_start_key(), partition_map);
+  for (int depth = 0; depth < 10; ++depth) advance_roles(runs, run_step(runs).runs);
+  runs[kPreviousRole].clear();
+  const std::uint64_t new_candidate_count = run_step(runs).position_counts.at(0);
+  ASSERT_GT(new_candidate_count, 0);
+  runs[kOlderRole].clear();
+  EXPECT_EQ(run_step(runs).position_counts.at(0), new_candidate_count);
+}
+
 TEST(MatrixRepresentationTest, OnlyAGrowingSearchWithEnoughMemoryChangesToMatrices) {
   constexpr std::uint64_t kAmpleBytes = 1 << 30;
   const auto plan = choose_matrix_plan(create_tray("step", "['AABCH', 'DEF.I', 'G...J', 'G.K##']"),

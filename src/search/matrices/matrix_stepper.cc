@@ -237,13 +237,14 @@ class MatrixStepper final : public DepthStepper {
       for (auto* records :
            {&visit.parents[kPrefixSide], &visit.parents[kSuffixSide], &visit.previous})
         records->clear();
-      visit.older.clear();
-      visit.candidates.clear();
+      for (auto* records : {&visit.older, &visit.candidates, &visit.arrivals}) records->clear();
     }
     for (const RecordView& record : band.records[kOlderRole])
       visits_[find_matrix(band, record.payload)].older.push_back(record);
-    for (const RecordView& record : band.records[kCandidateRole])
-      visits_[find_matrix(band, record.payload)].candidates.push_back(record);
+    for (const RecordView& record : band.records[kCandidateRole]) {
+      MatrixVisit& visit = visits_[find_matrix(band, record.payload)];
+      (has_arrival_flag(record.payload) ? visit.arrivals : visit.candidates).push_back(record);
+    }
     // A conversion can leave more records than a band has matrices.
     previous_buffers_.resize(
         std::max<std::size_t>(band.records[kPreviousRole].size(), kMatricesPerBand));
@@ -277,7 +278,7 @@ class MatrixStepper final : public DepthStepper {
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
       if (visit.parents[kPrefixSide].empty() && visit.parents[kSuffixSide].empty() &&
-          visit.candidates.empty()) {
+          visit.candidates.empty() && visit.arrivals.empty()) {
         add_read_digests(kOlderRole, visit.older, task);
         continue;
       }
@@ -285,12 +286,15 @@ class MatrixStepper final : public DepthStepper {
       visit.tables = band.tables.get();
       visit.layout = band.tables->layout;
       visit.move_parity = plan_.move_parity;
-      visit.owners = band_owners_;
+      visit.has_exclusive_moves = !plan_.exclusive_moves.empty();
+      // An inner move displaces a sole empty cell, so a parent never has the same crossing.
+      visit.owners = std::span(band_owners_)
+                         .first(plan_.board.get_empty_count() > 1 ? band_owners_.size() : 0);
       prefetch_windows(visit);
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
       record_positions(visit, completed, task);
-      send_crossings(visit, scratch_, successors_);
+      send_crossings(visit, completed, scratch_, successors_);
       clear_matrix(visit, scratch_);
     }
   }

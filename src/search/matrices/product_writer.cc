@@ -21,6 +21,7 @@ class ProductWriter {
   ProductWriter(const MatrixPlan& plan, const CrossingList& list, VectorShape shape,
                 TableLimit& limit, BandTables& tables)
       : parity_count_(plan.move_parity + 1),
+        has_exclusive_moves_(!plan.exclusive_moves.empty()),
         list_(list),
         shape_(shape),
         limit_(limit),
@@ -31,17 +32,21 @@ class ProductWriter {
     for (std::uint32_t map = 0; map < list_.maps.size(); ++map)
       costs_.push_back(estimate_cost(map));
     std::array<std::vector<const Crossing*>, 2> crossings;
+    std::vector<const Crossing*> other_crossings;
+    const Side stored_side = tables_.layout.stored_side;
     const bool picks_both_sides = is_transposition_repaid();
     for (const Crossing& crossing : list_.crossings) {
-      crossings[picks_both_sides ? choose_picked_side(crossing) : tables_.layout.stored_side]
-          .push_back(&crossing);
+      if (is_other_crossing(crossing)) {
+        other_crossings.push_back(&crossing);
+      } else {
+        crossings[picks_both_sides ? choose_picked_side(crossing) : stored_side].push_back(
+            &crossing);
+      }
     }
     for (const Side side : kSides)
-      std::ranges::sort(crossings[side], {}, [side](const Crossing* crossing) {
-        return get_product_key(*crossing, side);
-      });
-    for (const Side side : kSides)
       tables_.product_sets[side] = write_product_set(crossings[side], side);
+    if (!other_crossings.empty())
+      tables_.other_products = write_product_set(other_crossings, stored_side);
     return std::move(shuffle_words_);
   }
 
@@ -57,6 +62,11 @@ class ProductWriter {
     TableOffset offset = 0;
     std::uint32_t count = 0;
   };
+
+  // Returns true if `crossing` belongs to BandTables::other_products.
+  [[nodiscard]] bool is_other_crossing(const Crossing& crossing) const {
+    return has_exclusive_moves_ && !crossing.is_exclusive;
+  }
 
   [[nodiscard]] MapCost estimate_cost(std::uint32_t map) const {
     constexpr std::uint32_t kLoopLineCount = 8;
@@ -102,6 +112,7 @@ class ProductWriter {
     const Side side = tables_.layout.stored_side;
     std::uint64_t saved_count = 0;
     for (const Crossing& crossing : list_.crossings) {
+      if (is_other_crossing(crossing)) continue;
       saved_count += count_instructions(crossing, side) -
                      count_instructions(crossing, choose_picked_side(crossing));
     }
@@ -120,7 +131,10 @@ class ProductWriter {
            crossing.maps[get_other_side(picked_side)];
   }
 
-  ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side) {
+  ProductSet write_product_set(std::span<const Crossing*> crossings, Side side) {
+    std::ranges::sort(crossings, {}, [side](const Crossing* crossing) {
+      return get_product_key(*crossing, side);
+    });
     // It bounds the successors that the kernel writes at once.
     constexpr std::ptrdiff_t kMaxCrossingsPerProduct = 256;
     for (auto first = crossings.begin(); first != crossings.end();) {
@@ -199,6 +213,7 @@ class ProductWriter {
   }
 
   std::uint32_t parity_count_;
+  bool has_exclusive_moves_;
   const CrossingList& list_;
   VectorShape shape_;
   TableLimit& limit_;

@@ -7,7 +7,7 @@ namespace neroli {
 
 class TableLimit;
 
-// Sets tables.product_sets to the products of `list`. Returns
+// Sets the product sets of `tables` to the products of `list`. Returns
 // the words for tables.shuffles.
 std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const CrossingList& list,
                                           VectorShape shape, TableLimit& limit, BandTables& tables);

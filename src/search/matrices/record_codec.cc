@@ -167,13 +167,16 @@ HWY_EXPORT(unpack_arrays);
 
 namespace {
 
-// The first value of a payload: its panel count * kMatricesPerBand, plus its index in its band.
+// The first value of a payload: its panel count * kMatricesPerBand, plus its index in its band,
+// plus any kArrivalFlag.
 using RecordTag = std::uint32_t;
+
+std::size_t get_panel_count(RecordTag tag) { return (tag & ~kArrivalFlag) / kMatricesPerBand; }
 
 RecordTag read_record_tag(std::string_view payload) {
   const RecordTag tag =
       payload.size() > sizeof(RecordTag) ? load_unaligned<RecordTag>(payload.data()) : 0;
-  const std::size_t panel_count = tag / kMatricesPerBand;
+  const std::size_t panel_count = get_panel_count(tag);
   if (panel_count == 0) {
     throw CorruptDataError(
         fmt::format("a record of {} bytes has panel_count={}", payload.size(), panel_count));
@@ -187,17 +190,22 @@ MatrixIndex read_index_in_band(std::string_view payload) {
   return read_record_tag(payload) % kMatricesPerBand;
 }
 
+bool has_arrival_flag(std::string_view payload) {
+  return (read_record_tag(payload) & kArrivalFlag) != 0;
+}
+
 std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer) {
   const std::size_t value_count = record.headers.size() + record.words.size();
   std::uint32_t* const tag = buffer.reserve_words(value_count + (value_count / 8));
-  *tag = (record.headers.size() * kMatricesPerBand) + (matrix % kMatricesPerBand);
+  *tag = (record.headers.size() * kMatricesPerBand) + (matrix % kMatricesPerBand) +
+         (matrix & kArrivalFlag);
   const std::uint8_t* const end =
       HWY_DYNAMIC_DISPATCH(pack_arrays)(record, reinterpret_cast<std::uint8_t*>(tag + 1));
   return {reinterpret_cast<const char*>(tag), reinterpret_cast<const char*>(end)};
 }
 
 PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, PanelRange range) {
-  const std::size_t panel_count = read_record_tag(payload) / kMatricesPerBand;
+  const std::size_t panel_count = get_panel_count(read_record_tag(payload));
   return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, payload.substr(sizeof(RecordTag)), range,
                                              buffer);
 }

@@ -40,10 +40,11 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BatchMerg
   const std::span<const KeyWord> keys = sorter_.sort_unique_keys(batch_keys_);
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < keys.size();) {
-    const MatrixIndex matrix = keys[index] >> 32;
+    const std::uint32_t record_key = keys[index] >> 32;
+    const MatrixIndex matrix = record_key / 2;
     std::size_t panel_count = 0;
     matrix_batches_.clear();
-    for (; index < keys.size() && keys[index] >> 32 == matrix; ++index) {
+    for (; index < keys.size() && keys[index] >> 32 == record_key; ++index) {
       const PanelRecord next =
           get_batch(keys[std::min(index + kPrefetchDistance, keys.size() - 1)]);
       for (std::size_t line = 0; line < kPrefetchedLineCount; ++line) {
@@ -55,7 +56,7 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BatchMerg
     const std::optional<PanelRecord> merged =
         merge_batches ? merge_batches(matrix, matrix_batches_, panel_count) : std::nullopt;
     const std::string_view payload =
-        pack_record(matrix, merged ? *merged : concatenate_batches(), payload_);
+        pack_record(std::rotr(record_key, 1), merged ? *merged : concatenate_batches(), payload_);
     writer.append_record(matrix / kMatricesPerBand, payload);
     byte_count += payload.size();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -31,13 +32,16 @@ class SuccessorBuffer {
             panels_.words.reserve_words(last.word + (panel_count * kPanelWordCount)) + last.word};
   }
 
-  // Gives `matrix` the panels that were written since begin_batch, which can be none.
+  // Gives `matrix` the panels that were written since begin_batch, which can be none. It can
+  // include kArrivalFlag.
   void end_batch(MatrixIndex matrix, PanelOutput end) {
     const BatchEnd batch_end{static_cast<std::uint32_t>(end.header - panels_.headers.get_words()),
                              static_cast<std::uint32_t>(end.word - panels_.words.get_words())};
     if (batch_end.header == batch_ends_.back().header) return;
-    if (batch_keys_.empty() || batch_keys_.back() >> 32 != matrix) {
-      batch_keys_.push_back((KeyWord{matrix} << 32) + batch_ends_.size());
+    // The records must be in the order of their bands, so the flag becomes the lowest bit.
+    const KeyWord record_key = std::rotl(matrix, 1);
+    if (batch_keys_.empty() || batch_keys_.back() >> 32 != record_key) {
+      batch_keys_.push_back((record_key << 32) + batch_ends_.size());
       batch_ends_.emplace_back();
     }
     batch_ends_.back() = batch_end;
@@ -60,8 +64,8 @@ class SuccessorBuffer {
   using BatchMerger = std::function<std::optional<PanelRecord>(
       MatrixIndex matrix, std::span<const PanelRecord> batches, std::size_t panel_count)>;
 
-  // Writes one record per matrix, finishes the writer's runs and empties the buffer. Returns the
-  // size of the payloads. `merge_batches` can be empty.
+  // Writes one record per matrix and flag, finishes the writer's runs and empties the buffer.
+  // Returns the size of the payloads. `merge_batches` can be empty.
   std::size_t write_records(RecordWriter& writer, const BatchMerger& merge_batches);
 
  private:
@@ -75,7 +79,7 @@ class SuccessorBuffer {
   PanelRecord concatenate_batches();
 
   std::vector<BatchEnd> batch_ends_{BatchEnd{}};
-  std::vector<KeyWord> batch_keys_;  // A batch's matrix * 2^32, plus its index.
+  std::vector<KeyWord> batch_keys_;  // A batch's record key * 2^32, plus its index.
   KeySorter sorter_{1};
   RecordBuffer panels_;
   std::vector<PanelRecord> matrix_batches_;  // Those of one matrix.
