@@ -80,6 +80,25 @@ a killed member and a driver that was killed during a removal each cost one reco
 - **Open.** The count takes about 20 µs per position on an optimal solution, on one thread, and mostly for lookups of neighbors. A lot with k
   independent blockers has 3^k such positions. Matrices spend most of their hashing on decoding lines, which each depth repeats.
 
+## Jammed designs
+
+**Problem.** An unsolvable design of a few positions can be huge without one piece, and only a complete search showed that it stays unsolvable.
+Of 150 random crowded trays of 4×4 to 7×7 cells, 23 had a removal of over 2 million positions, all of them unsolvable. 139 removals of 22 of
+them found no goal in 3 million positions. Each proof below was tried on those:
+
+| proof that the puzzle stays unsolvable | removals | designs with no such removal left |
+| --- | ---: | ---: |
+| The goal's anchors are not among the reachable anchors that the key encoding computes | 35 | 8 |
+| The start's lower bound is infinite, with tables of up to a million keys' work | 30 | 7 |
+| A search of 100,000 positions with only the least mobile and the largest pieces finds no goal | 40 | 8 |
+
+The first was chosen: it needs no search and no table. It runs only after the small search has failed. It covers the worst case, a goal piece that is
+walled in or on the wrong axis, in which every removal needed a complete search. On one thread, those 8 designs took 0.6 s. Before, they took 28 s, in which 4 of them
+exceeded 20 million positions (one run each). The 102 analyses that both programs finished within 2 million positions are equal.
+
+- **Wrong guess.** We expected the lower bounds to decide these. They delete pieces or make them anonymous, and so dissolve the jam itself.
+- **Open.** 14 of the 22 designs still need large searches. Nothing that was tried decides them.
+
 ## Hints within K moves
 
 Exact distances for a few thousand positions seemed to need the whole search from the goals. But their shortest paths stay where depth

@@ -195,10 +195,16 @@ TEST(AnalysisTest, LargeAnalysesLeaveTheirThreadsToALaterJob) {
   }
 }
 
-TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxPositions) {
+// Without one of B to J, only a search of 181,440 positions shows that A still covers its cell.
+SolvedPuzzle create_jammed_puzzle() {
   SolvedPuzzle puzzle;
   puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true,
-      "start": ["A#BCD", "##EFG", ".#HIJ"], "goal": [".....", ".....", "A...."]})"));
+      "start": ["A#BCD", "##EFG", ".#HIJ"], "goal": ["_....", ".....", "....."]})"));
+  return puzzle;
+}
+
+TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxPositions) {
+  const SolvedPuzzle puzzle = create_jammed_puzzle();
   Scenario scenario = create_large_job_scenario(1, 1);
   scenario.tuning.max_local_removal_positions = 0;
   LargeJob job(scenario, puzzle);
@@ -208,9 +214,7 @@ TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxPositions) {
 }
 
 TEST(AnalysisTest, NamesThePieceWhoseRemovalExceedsMaxSeconds) {
-  SolvedPuzzle puzzle;
-  puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true,
-      "start": ["A#BCD", "##EFG", ".#HIJ"], "goal": [".....", ".....", "A...."]})"));
+  const SolvedPuzzle puzzle = create_jammed_puzzle();
   Scenario scenario = create_long_job_scenario(1, 1);
   scenario.tuning.max_local_removal_positions = 0;
   LargeJob job(scenario, puzzle);

@@ -7,6 +7,7 @@
 #include "design/analysis/puzzle_edit.h"
 #include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
+#include "search/moves/pair_reachability.h"
 
 namespace neroli {
 namespace {
@@ -26,6 +27,24 @@ std::optional<std::uint64_t> count_remaining_moves(const Puzzle& reduced_puzzle,
   } catch (const InputError&) {
     return std::nullopt;
   }
+}
+
+// Returns true only if each goal places a piece on anchors that its class provably cannot reach.
+bool is_goal_excluded_by_anchors(const Puzzle& puzzle) {
+  const RuleTable rules(puzzle);
+  std::optional<std::vector<BoardMask>> piece_anchors = find_anchors_by_fact_pairs(puzzle, rules);
+  if (!piece_anchors) piece_anchors = find_reachable_anchors(puzzle, rules);
+  std::vector<BoardMask> class_anchors(puzzle.classes.size());
+  for (std::size_t piece_index = 0; const PieceView& view : list_pieces(puzzle))
+    class_anchors[view.class_index] |= (*piece_anchors)[piece_index++];
+  const auto is_reachable = [&](const GoalPlacement& placement) {
+    return std::ranges::any_of(placement.anchors, [&](CellIndex anchor) {
+      return class_anchors[placement.class_index].test(anchor);
+    });
+  };
+  return std::ranges::none_of(puzzle.goals, [&](const Goal& goal) {
+    return std::ranges::all_of(goal.placements, is_reachable);
+  });
 }
 
 // Returns std::nullopt if `search` exceeds its limits first.
@@ -68,6 +87,8 @@ PieceRemovals test_small_removals(const Puzzle& puzzle, const PuzzleResult& resu
       is_removable = has_optimal_moves(search, result.optimal_moves, move_count.has_value());
       position_budget -= std::min(position_budget, search.get_position_count());
     }
+    if (!is_removable && !result.optimal_moves && is_goal_excluded_by_anchors(*reduced_puzzle))
+      is_removable = true;
     if (!is_removable) removals.untested_pieces.push_back({label, move_count.has_value()});
     if (is_removable == true) removals.removable_labels.push_back(label);
   }

@@ -22,7 +22,8 @@ struct PieceRemovals {
 };
 
 // Decides which removals of one piece leave optimal_moves unchanged, as far as searches of
-// limits.max_positions in all can. Precondition: `result` is the result of `puzzle`.
+// limits.max_positions in all, or the pieces' reachable anchors, can.
+// Precondition: `result` is the result of `puzzle`.
 PieceRemovals test_small_removals(const Puzzle& puzzle, const PuzzleResult& result,
                                   LocalSearchLimits limits);
 
