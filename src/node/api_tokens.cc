@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::size_t kMaxTokenFileSize = std::size_t{1} << 20;
 constexpr std::string_view kRevokedField = "revoked";
+constexpr std::string_view kBearerScheme = "Bearer ";
 
 bool is_valid_token_name(std::string_view name, Role role) {
   return !name.empty() && name != kMainTokenName &&
@@ -145,11 +146,15 @@ std::string derive_confirmation_token(const ApiTokens& tokens, const std::string
                                           certificate_files.private_key_pem));
 }
 
+bool has_bearer_scheme(std::string_view authorization) {
+  return boost::istarts_with(authorization, kBearerScheme);
+}
+
 bool has_bearer_token(std::string_view authorization, std::string_view token) {
-  constexpr std::string_view kScheme = "Bearer ";
-  return authorization.size() == kScheme.size() + token.size() &&
-         boost::istarts_with(authorization, kScheme) &&
-         CRYPTO_memcmp(authorization.data() + kScheme.size(), token.data(), token.size()) == 0;
+  return authorization.size() == kBearerScheme.size() + token.size() &&
+         has_bearer_scheme(authorization) &&
+         CRYPTO_memcmp(authorization.data() + kBearerScheme.size(), token.data(), token.size()) ==
+             0;
 }
 
 std::optional<Principal> find_principal(const ApiTokens& tokens, std::string_view authorization) {

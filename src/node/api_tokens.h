@@ -57,6 +57,7 @@ std::string derive_confirmation_token(const ApiTokens& tokens, const std::string
 // Returns true if the value of an Authorization header has `token`. The time that it takes reveals
 // only the token's length.
 bool has_bearer_token(std::string_view authorization, std::string_view token);
+bool has_bearer_scheme(std::string_view authorization);
 
 // Returns the holder of the token in such a value. The main token takes precedence.
 // Precondition: `tokens` has the main token.

@@ -198,6 +198,10 @@ std::string format_cluster_id(std::uint64_t cluster_id) {
 }
 
 ClusterConfig load_cluster_config(const std::filesystem::path& config_file) {
+  if (std::error_code error; std::filesystem::is_directory(config_file, error)) {
+    throw InputError(fmt::format("{} is a directory; pass the file {}", config_file.string(),
+                                 (config_file / kClusterConfigFileName).string()));
+  }
   const std::string text = read_input_file(config_file, kMaxConfigSize);
   try {
     return parse_config(toml::parse(text), std::filesystem::absolute(config_file).parent_path());

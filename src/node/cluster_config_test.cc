@@ -162,6 +162,12 @@ TEST_F(ClusterConfigTest, NamesTheCauseOfAnError) {
   expect_error(format_node(0, 10, ""), "`machine` is empty");
 }
 
+TEST_F(ClusterConfigTest, NamesTheFileInADirectory) {
+  EXPECT_THAT([&] { load_cluster_config(directory_.get_path()); },
+              testing::ThrowsMessage<InputError>(
+                  HasSubstr((directory_.get_path() / "cluster.toml").string())));
+}
+
 TEST_F(ClusterConfigTest, RejectsAnAbsentOrShortToken) {
   const ClusterConfig config = load_text(format_node(0, 10));
   EXPECT_THROW(read_api_token(config), InputError);

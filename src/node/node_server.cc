@@ -119,7 +119,9 @@ struct NodeServer::Parts final : RouterHost {
     }
     if (!principal) {
       throw ApiError(ErrorCode::kUnauthorized,
-                     "send the cluster's token in the header `Authorization: Bearer TOKEN`");
+                     has_bearer_scheme(request.authorization)
+                         ? "the token is wrong, replaced or revoked; ask the operator for another"
+                         : "send the cluster's token in the header `Authorization: Bearer TOKEN`");
     }
     const std::string cluster_id = format_cluster_id(node.get_options().config.cluster_id);
     if (!request.cluster_id.empty() && request.cluster_id != cluster_id) {

@@ -25,6 +25,9 @@ class OpenApiTest(ClusterTestCase):
             parameters = {name: "start" for name in ("id", "image") if f"{{{name}}}" in path}
             for value in ("", self.token, f"Bearer {self.token[:-1]}x", f"Bearer {self.token}x"):
                 self.call_api(method, path, status, headers={"Authorization": value}, **parameters)
+        for value, expected_text in ((self.token, "`Authorization: Bearer"), ("Bearer x", "wrong")):
+            reply = self.call_api("GET", "/v1/cluster", 401, headers={"Authorization": value})
+            self.assertIn(expected_text, reply["error"]["message"])
         response, _ = self.send_request("GET", "/", headers={"Authorization": ""})
         self.assertIn("default-src 'self'", response.headers["Content-Security-Policy"])
 

@@ -52,6 +52,14 @@ CLI::Option* add_choice_option(CLI::App& app, const std::string& name, Value& va
       ->transform(CLI::IsMember(choices, CLI::ignore_case));
 }
 
+CLI::Option* add_node_ids_option(CLI::App& app, const std::string& name, std::vector<NodeId>& ids,
+                                 const char* help) {
+  return app.add_option(name, ids, help)
+      ->type_name("ID,ID")
+      ->delimiter(',')
+      ->check(CLI::Range(NodeId{0}, kMinWorkerId - 1).description(""));
+}
+
 // An unset shell variable must not silently select an option's default.
 std::string check_not_empty(const std::string& text) {
   return text.empty() ? "the value is empty" : "";
@@ -542,10 +550,10 @@ class CommandLineParser {
     CLI::App& status = add_command(parent, "status", run_cluster_status, "Show every node");
     CLI::App& reload = add_command(parent, "reload", run_cluster_reload,
                                    "Apply the directory's tokens, secret and certificate");
-    add_command(parent, "recover", run_cluster_recover, "End the wait for nodes that are lost")
-        .add_option("--without", cluster.node_ids, "The absent nodes, whose disks will not return")
-        ->delimiter(',')
-        ->check(CLI::Range(NodeId{0}, kMinWorkerId - 1))
+    CLI::App& recover =
+        add_command(parent, "recover", run_cluster_recover, "End the wait for nodes that are lost");
+    add_node_ids_option(recover, "--without", cluster.node_ids,
+                        "The absent nodes, whose disks will not return")
         ->required();
     CLI::App& resize =
         add_command(parent, "resize", run_cluster_resize, "Add and remove nodes while jobs run");
@@ -566,7 +574,7 @@ class CommandLineParser {
           ->check(CLI::ExistingFile);
       app->add_option("--remote-dir", cluster.remote_directory,
                       "The directory on each host (default: neroli-CLUSTER_ID in the home)");
-      add_parsed_option(*app, "--data-dir", "PATH", "Node I keeps its data in PATH/I",
+      add_parsed_option(*app, "--data-dir", "PATH", "Node I keeps its data in PATH/I (absolute)",
                         [&cluster](const std::string& text) {
                           if (!text.starts_with('/')) throw InputError("the path must be absolute");
                           cluster.data_parent_directory = text;
@@ -574,8 +582,8 @@ class CommandLineParser {
     }
     for (CLI::App* app : {&init, &up, &restart, &resize}) add_resource_options(*app);
     for (CLI::App* app : {&up, &down, &restart, &reload}) {
-      CLI::Option* id_option = app->add_option("--id", cluster.node_ids, "Only these nodes");
-      id_option->delimiter(',')->check(CLI::Range(NodeId{0}, kMinWorkerId - 1));
+      CLI::Option* id_option =
+          add_node_ids_option(*app, "--id", cluster.node_ids, "Only these nodes");
       app->add_flag("--this-host", cluster.is_this_host, "The nodes of --id run here: use no ssh")
           ->needs(id_option);
     }
