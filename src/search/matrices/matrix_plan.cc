@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstdlib>
 #include <numeric>
 #include <ranges>
 #include <tuple>
@@ -44,17 +45,53 @@ std::uint32_t choose_cut_level(const ItemBoard& board, const WordGraph& graph) {
   throw RepresentationError("bit matrices cannot hold so many arrangements of half of the board");
 }
 
+// Returns the count units of the pieces, ascending by the distance of their start from the cut.
+std::vector<ItemCounts> list_units_by_distance(const Puzzle& puzzle, const MatrixPlan& plan) {
+  std::vector<std::pair<int, ItemCounts>> entries;
+  for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
+    const Item& item = plan.board.get_item(
+        plan.board.find_item(index, puzzle.classes[index].pieces.front().start_anchor));
+    const int offset = find_first_cell(item.cells) - static_cast<int>(plan.cut_level);
+    entries.emplace_back(std::abs((4 * offset) + 1), item.count_unit);
+  }
+  std::ranges::sort(entries);
+  const auto units = std::views::values(entries);
+  return {units.begin(), units.end()};
+}
+
+// A block of numbered tiles is a bit per tile, and a crossing changes one bit. In the order of a
+// Gray code, an interval of blocks thus keeps the most crossings. Its blocks agree in the first
+// `units`, whose sides say least about the depth, so all intervals peak at similar depths. The
+// second half has the complements of the first, so two intervals that are half the order apart peak
+// on opposite sides of the mean.
+std::uint64_t rank_tile_block(std::span<const ItemCounts> units, ItemCounts counts) {
+  const bool is_second_half = (counts & units.front()) != 0;
+  std::uint64_t rank = is_second_half ? 1 : 0;
+  bool bit = false;
+  for (const ItemCounts unit : units.subspan(1)) {
+    bit ^= ((counts & unit) != 0) != is_second_half;
+    rank = (2 * rank) + (bit ? 1 : 0);
+  }
+  return rank;
+}
+
 // Most crossings only exchange a one-cell piece with an empty cell, which keeps the outline of the
 // cut. Their counts are therefore least significant.
-std::vector<WordGraph::NodeIndex> order_cut_nodes(const ItemBoard& board, const WordGraph& graph,
-                                                  const WordGraph::Level& cut) {
+std::vector<WordGraph::NodeIndex> order_cut_nodes(const Puzzle& puzzle, const MatrixPlan& plan) {
+  std::vector<WordGraph::NodeIndex> nodes(plan.get_cut().node_count);
+  std::iota(nodes.begin(), nodes.end(), plan.get_cut().first_node);
+  if (plan.board.has_permutation_parity() && !puzzle.classes.empty()) {
+    const std::vector<ItemCounts> units = list_units_by_distance(puzzle, plan);
+    std::ranges::stable_sort(nodes, {}, [&](WordGraph::NodeIndex node) {
+      return rank_tile_block(units, plan.graph.get_suffix(node).counts);
+    });
+    return nodes;
+  }
   ItemCounts large_fields = 0;
-  for (const Item& item : board.get_items())
+  for (const Item& item : plan.board.get_items())
     large_fields |= count_cells(item.cells) > 1 ? item.count_field : 0;
-  std::vector<WordGraph::NodeIndex> nodes(cut.node_count);
-  std::iota(nodes.begin(), nodes.end(), cut.first_node);
   std::ranges::sort(nodes, {}, [&](WordGraph::NodeIndex node) {
-    const auto [counts, cells] = graph.get_suffix(node);
+    const auto [counts, cells] = plan.graph.get_suffix(node);
     return std::tuple(counts & large_fields, cells, counts);
   });
   return nodes;
@@ -130,7 +167,7 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, MatrixParameters parameters,
   const std::uint32_t max_area = choose_max_area(graph) >> (parameters / kOrientationCount);
   require_band_count(graph.count_words() / kMatricesPerBand / max_area, limits);
   blocks.reserve(get_cut().node_count);
-  for (const WordGraph::NodeIndex node : order_cut_nodes(board, graph, get_cut())) {
+  for (const WordGraph::NodeIndex node : order_cut_nodes(puzzle, *this)) {
     const int suffix_empty_count = board.count_empty_items(graph.get_suffix(node).counts);
     const std::array empty_counts{board.get_empty_count() - suffix_empty_count, suffix_empty_count};
     MatrixBlock block{

@@ -200,6 +200,20 @@ TEST(MatrixRepresentationTest, ExclusiveMovesSendNoCandidateBackToThePreviousDep
   EXPECT_EQ(run_step(runs).position_counts.at(0), new_candidate_count);
 }
 
+TEST(MatrixRepresentationTest, BlocksOfTilesHalfTheOrderApartAreComplements) {
+  const MatrixPlan plan(create_tray("step", "['ABC', 'DEF', 'GHI', 'JK.']"), 0,
+                        {.node_count = 100'000, .move_count = 100'000});
+  const auto get_counts = [&](std::size_t index) {
+    return plan.graph.get_suffix(plan.blocks[index].node).counts;
+  };
+  const std::size_t half_count = plan.blocks.size() / 2;
+  ASSERT_EQ(half_count, 462);
+  for (std::size_t index = 0; index < half_count; ++index) {
+    EXPECT_EQ(get_counts(index) + get_counts(half_count + index), plan.board.get_all_counts())
+        << "index=" << index;
+  }
+}
+
 TEST(MatrixRepresentationTest, OnlyAGrowingSearchWithEnoughMemoryChangesToMatrices) {
   constexpr std::uint64_t kAmpleBytes = 1 << 30;
   const auto plan = choose_matrix_plan(create_tray("step", "['AABCH', 'DEF.I', 'G...J', 'G.K##']"),
