@@ -144,6 +144,7 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
                         state.step() >= state.frequent_checkpoint_end() &&
                         get_frontier_size(state) >= node.tuning.large_step_key_count;
   if (!can_wait) return request_checkpoint(state);
+  if (!is_checkpoint_after_replay_repaid(state)) return;
   record_probe("engine.postpone_checkpoint");
   state.set_postponed_checkpoint_step(state.step() + 1);
 }

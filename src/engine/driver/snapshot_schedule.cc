@@ -5,6 +5,7 @@
 
 #include "engine/log/log_entry.h"
 #include "runtime/roster.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 namespace {
@@ -22,6 +23,15 @@ std::uint64_t count_node_failures(const wire::SearchState& state) {
 // The search is half done on average, and expects one failure more than it has had.
 Seconds estimate_failure_interval(Duration search_time, std::uint64_t failure_count) {
   return 2 * Seconds(search_time) / static_cast<double>(failure_count + 1);
+}
+
+// Returns the time for the copy of one member's snapshot, or 0 if no copy has been timed.
+Seconds estimate_copy_time(const wire::SearchState& state, std::uint64_t byte_count) {
+  const auto timed_bytes = static_cast<double>(get_sum(state.counters(), kTimedCopyByteCounter));
+  if (timed_bytes == 0) return {};
+  const Seconds timed_duration =
+      std::chrono::microseconds(get_sum(state.counters(), kCopyMicrosecondCounter));
+  return timed_duration * (static_cast<double>(byte_count) / timed_bytes);
 }
 
 // Sending and receiving a copy take a thread each from the search.
@@ -48,6 +58,21 @@ bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tu
   constexpr std::uint64_t kMinDepthCount = 16;
   return state.checkpoint_step() > 0 ||
          state.progress() >= kMinDepthCount * tuning.positions_per_thread;
+}
+
+bool is_checkpoint_after_replay_repaid(const wire::SearchState& state) {
+  // A smaller copy takes a few seconds at most, and the time of earlier ones is mostly noise.
+  constexpr std::uint64_t kMinLargePartBytes = std::uint64_t{256} << 20;
+  const std::uint64_t part_bytes = (get_digest(state.expected_digests(), kPreviousRole).count +
+                                    get_digest(state.expected_digests(), kOlderRole).count) *
+                                   kRecordBytesPerKey / std::max(state.width(), 1U);
+  if (part_bytes < kMinLargePartBytes || state.checkpoint_step() == 0) return true;
+  const Duration search_time = get_search_time(state);
+  const Seconds cost = compute_copy_cost(estimate_copy_time(state, part_bytes), state);
+  return search_time >=
+         compute_young_interval(
+             cost / estimate_replay_share(state),
+             estimate_failure_interval(search_time, get_sum(state.counters(), kRecoveryCounter)));
 }
 
 void SnapshotSchedule::add_round(const wire::SearchState& state,
@@ -84,14 +109,6 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
   has_spilled_ = false;
 }
 
-Seconds SnapshotSchedule::estimate_copy_time(const wire::SearchState& state) const {
-  const auto timed_bytes = static_cast<double>(get_sum(state.counters(), kTimedCopyByteCounter));
-  if (timed_bytes == 0) return {};
-  const Seconds timed_duration =
-      std::chrono::microseconds(get_sum(state.counters(), kCopyMicrosecondCounter));
-  return timed_duration * (static_cast<double>(snapshot_bytes_) / timed_bytes);
-}
-
 Duration SnapshotSchedule::estimate_node_copy_time(const wire::SearchState& state) const {
   // A compressed seed has about a third of the bytes that its step has written.
   const std::uint64_t part_bytes = snapshot_bytes_ / (state.table_load() > 0 ? 3 : 1);
@@ -125,7 +142,7 @@ bool SnapshotSchedule::needs_third_copy(const wire::SearchState& state) const {
   constexpr std::size_t kMinNodeCount = 5;
   constexpr double kMaxRepairsPerFailure = 10;
   const std::uint64_t failure_count = count_node_failures(state);
-  const Seconds repair_time = tuning_.silence_timeout + estimate_copy_time(state);
+  const Seconds repair_time = tuning_.silence_timeout + estimate_copy_time(state, snapshot_bytes_);
   return environment_.get_node_count() >= kMinNodeCount && failure_count > 2 &&
          get_search_time(state) <
              kMaxRepairsPerFailure * static_cast<double>(failure_count) * repair_time;
@@ -143,7 +160,7 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   const std::uint64_t recovery_count =
       worker_count_ == 0 ? count_node_failures(state) : get_sum(state.counters(), kRecoveryCounter);
   const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
-  const Seconds cost = compute_copy_cost(estimate_copy_time(state), state);
+  const Seconds cost = compute_copy_cost(estimate_copy_time(state, snapshot_bytes_), state);
   const double replay_share = estimate_replay_share(state);
   const Seconds break_even_interval = compute_young_interval(cost / replay_share, failure_time);
   const Seconds min_interval = tuning_.min_checkpoint_interval;

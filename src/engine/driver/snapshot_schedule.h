@@ -10,6 +10,10 @@ using Seconds = std::chrono::duration<double>;
 // Returns false if the search is so small that repeating it costs less than a checkpoint's files.
 bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tuning);
 
+// Returns false if a checkpoint of matrices after a replay would be large, and would cost more time
+// than it is expected to save. The older checkpoint and the logs then protect the search.
+bool is_checkpoint_after_replay_repaid(const wire::SearchState& state);
+
 // Decides when the members of one attempt write snapshots, which bound the work that a power loss
 // of all nodes repeats, and which of them are checkpoints, which bound it for losses of nodes.
 class SnapshotSchedule {
@@ -24,8 +28,6 @@ class SnapshotSchedule {
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
  private:
-  // Returns the time for the copy of one member's snapshot, or 0 if no copy has been timed.
-  [[nodiscard]] Seconds estimate_copy_time(const wire::SearchState& state) const;
   // Returns the time in which a node receives its workers' parts of a checkpoint.
   [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
   [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;

@@ -6,6 +6,7 @@
 
 #include "engine/algorithm/search_state.h"
 #include "runtime/roster.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 namespace {
@@ -102,6 +103,29 @@ TEST_F(SnapshotScheduleTest, CheapCheckpointsFollowEachFifthOfTheSearchTime) {
 
 TEST_F(SnapshotScheduleTest, ExpensiveCheckpointsAreRarer) {
   EXPECT_THAT(list_checkpoint_seconds({.copy_milliseconds = 500}), ElementsAre(6, 16, 29));
+}
+
+TEST(CheckpointAfterReplayTest, IsOmittedOnlyIfItIsLargeAndSlowAndHasAPredecessor) {
+  const auto is_repaid = [](std::uint64_t part_bytes, std::uint64_t copy_seconds,
+                            std::uint64_t checkpoint_step) {
+    constexpr std::uint32_t kWidth = 256;
+    wire::SearchState state;
+    state.set_width(kWidth);
+    state.set_thread_count(4);
+    state.set_checkpoint_step(checkpoint_step);
+    add_digest(*state.mutable_expected_digests(), kPreviousRole,
+               {kWidth * part_bytes / kRecordBytesPerKey, 0});
+    SumList& counters = *state.mutable_counters();
+    add_sum(counters, kRecoveryCounter, 1);
+    add_sum(counters, kElapsedMicrosecondCounter, 100'000'000);
+    add_sum(counters, kTimedCopyByteCounter, part_bytes);
+    add_sum(counters, kCopyMicrosecondCounter, copy_seconds * 1'000'000);
+    return is_checkpoint_after_replay_repaid(state);
+  };
+  EXPECT_FALSE(is_repaid(3'000'000'000, 40, 30));
+  EXPECT_TRUE(is_repaid(100'000'000, 40, 30));
+  EXPECT_TRUE(is_repaid(3'000'000'000, 5, 30));
+  EXPECT_TRUE(is_repaid(3'000'000'000, 40, 0));
 }
 
 TEST_F(SnapshotScheduleTest, WideSearchMakesFewerCheckpoints) {
