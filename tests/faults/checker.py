@@ -325,6 +325,11 @@ def check_expansions(history: History) -> Iterator[Violation]:
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
         maximum = reachable * (2 if history.has_second_search(submission) else 1)
         minimum = 0 if submission["solution_only"] else maximum
+        is_solvable = history.get_expected_result(submission["puzzle"])["solvable"]
+        if submission.get("analyze") and is_solvable is False:
+            maximum += reachable  # The second enumeration hashes all positions.
+        if submission.get("method") == "bounded" or job["statistics"].get("method") == "bounded":
+            maximum = math.inf  # No reply shows the number of move limits.
         # A reused result has the counters of its source, which can have had a second search.
         if source_id := job.get("source_job_id"):
             source = history.find_submission(source_id)

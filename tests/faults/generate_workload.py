@@ -19,6 +19,18 @@ def generate_definition(family: str, generator: random.Random, max_count: int) -
     return FAMILIES[family](generator, max_count)
 
 
+def format_toml_value(value: object) -> str:
+    if not isinstance(value, dict):
+        return json.dumps(value)  # The other JSON values are also TOML values.
+    return "{" + ", ".join(f"{key} = {json.dumps(item)}" for key, item in value.items()) + "}"
+
+
+def write_workload(stem: Path, definition: Record, expected: Record) -> None:
+    text = "".join(f"{key} = {format_toml_value(value)}\n" for key, value in definition.items())
+    Path(f"{stem}.toml").write_text(text)
+    Path(f"{stem}.expected.json").write_text(json.dumps(expected))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("family", choices=["sliding", *FAMILIES])
@@ -36,10 +48,7 @@ def main() -> None:
         if 5 * oracle.estimate_position_count(definition, max_count) >= max_count:
             break
     expected = oracle.get_expected_result({"definition": definition, "expected": None})
-    # These JSON values are also TOML values.
-    text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in definition.items())
-    Path(f"{arguments.stem}.toml").write_text(text)
-    Path(f"{arguments.stem}.expected.json").write_text(json.dumps(expected))
+    write_workload(arguments.stem, definition, expected)
     print(f"{arguments.stem}: {expected['reachable_positions']} positions")
 
 

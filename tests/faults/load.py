@@ -89,7 +89,7 @@ class Load:
             future.result()
 
     def create_submission(self, puzzle: puzzles.Puzzle, **options: object) -> Submission:
-        name = f"{self._name_prefix}-{next(self._submission_numbers)}"
+        name = self._create_name()
         submission = Submission(**{"name": name, "key": name, "puzzle": puzzle, **options})
         self._client.declare_submission(submission)
         return submission
@@ -116,6 +116,9 @@ class Load:
             list(executor.map(lambda i: self._client.list_jobs(i, 500, ALL_PAGES), listing_ids))
             list(executor.map(self._client.export_records, listing_ids[:1]))
             list(executor.map(self._client.get_job, itertools.cycle(healthy_ids), self._job_ids))
+
+    def _create_name(self) -> str:
+        return f"{self._name_prefix}-{next(self._submission_numbers)}"
 
     def _have_jobs_ended(self, node_id: int) -> bool:
         reply = self._client.list_jobs(node_id, 500, ALL_PAGES)

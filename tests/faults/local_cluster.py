@@ -84,7 +84,7 @@ class LocalCluster:
         self._data_directories = [directory / "cluster" / f"node-{i}" for i in range(process_count)]
         self._history = history
         self._memory_mebibytes = (memory_mebibytes * process_count)[:process_count]
-        self._options = ["--threads", str(thread_count)]
+        self._thread_count = thread_count
         self._network = Network(process_count)
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         hosts_path = directory / "hosts.txt"
@@ -138,8 +138,8 @@ class LocalCluster:
             else:
                 command += [self._binary, "node", "--id", str(node_id)]
             command += ["--config", self._config_path]
-            command += ["--data-dir", self.get_data_directory(node_id), *self._options]
-            command += ["--memory", f"{self._memory_mebibytes[node_id]}MiB"]
+            command += ["--data-dir", self.get_data_directory(node_id)]
+            command += self._get_resource_options(node_id)
             if node_id in self.node_ids:
                 self._history.append_record("start", time=get_time(), node_id=node_id)
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
@@ -368,6 +368,10 @@ class LocalCluster:
             process.kill()
         while self._processes:
             self._processes.popitem()[1].wait()
+
+    def _get_resource_options(self, node_id: int) -> list[str]:
+        memory = f"{self._memory_mebibytes[node_id]}MiB"
+        return ["--threads", str(self._thread_count), "--memory", memory]
 
     def _get_disk_blocker_path(self, node_id: int) -> Path:
         return self.get_data_directory(node_id).with_suffix(".disk-blocker")

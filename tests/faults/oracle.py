@@ -31,10 +31,14 @@ class Oracle:
         process.check_returncode()
         return json.loads(process.stdout) | (expected or {})
 
+    def solve_puzzle(self, definition: Record, options: list[str]) -> Record:
+        """Returns the job of `neroli solve` on one node."""
+        options = ["--json", "--threads", str(self._thread_count), *options]
+        return json.loads(self._run_command("solve", [definition], options).stdout)
+
     def estimate_position_count(self, definition: Record, max_count: int) -> int:
         """Returns the count of `neroli solve`, which is no oracle, or 0 beyond `max_count`."""
-        options = ["--json", "--threads", str(self._thread_count), f"--max-positions={max_count}"]
-        job = json.loads(self._run_command("solve", [definition], options).stdout)
+        job = self.solve_puzzle(definition, [f"--max-positions={max_count}"])
         return job["result"]["reachable_positions"] if job["state"] == "complete" else 0
 
     def find_replay_error(self, puzzle: Record, result: Record) -> str | None:

@@ -63,18 +63,22 @@ class RecordingClient:
     """Thread-safe. Each request uses its own connection and is sent once."""
 
     def __init__(self, config_path: Path, history: HistoryWriter) -> None:
-        config = tomllib.loads(config_path.read_text())
         self.history = history
-        self._addresses = {
-            node["id"]: urllib.parse.urlsplit("//" + node["http_address"])
-            for node in config["nodes"]
-        }
-        self.node_ids = sorted(self._addresses)
+        self._config_path = config_path
         self._token = (config_path.parent / "token").read_text().strip()
+        self._addresses: dict[int, urllib.parse.SplitResult] = {}
         self._tls_context = None
+        self.read_configuration()
+
+    def read_configuration(self) -> None:
+        """Keeps the addresses of removed nodes, for the requests that have already chosen one."""
+        config = tomllib.loads(self._config_path.read_text())
+        for node in config["nodes"]:
+            self._addresses[node["id"]] = urllib.parse.urlsplit("//" + node["http_address"])
         if not all(is_loopback_host(address.hostname) for address in self._addresses.values()):
-            ca_path = config_path.parent / config.get("http_ca_file", "http.crt")
+            ca_path = self._config_path.parent / config.get("http_ca_file", "http.crt")
             self._tls_context = ssl.create_default_context(cafile=ca_path)
+        self.node_ids = sorted(node["id"] for node in config["nodes"])
 
     def send_request(
         self,
