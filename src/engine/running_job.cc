@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "design/analysis/puzzle_edit.h"
+#include "engine/algorithm/search_outcome.h"
 #include "jobs/outcome_codec.h"
 #include "puzzle/canonical_form.h"
 
@@ -80,13 +81,7 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::start_removal(wire::AnalysisProgress analysis) {
   has_used_share_ = has_used_share();
-  SearchProgress& progress = earlier_progress_.emplace(get_search_progress());
-  if (const stored::Result& result = analysis.outcome().result();
-      result.reachable_positions() > 0) {
-    progress.depth_histogram.assign(result.depth_histogram().begin(),
-                                    result.depth_histogram().end());
-    progress.positions_so_far = result.reachable_positions();
-  }
+  add_analyzed_counts(analysis, earlier_progress_.emplace(get_search_progress()));
   removed_label_ = analysis.removals(0).label();
   SearchRequest request = request_;
   request.canonical_puzzle = serialize_puzzle(

@@ -6,7 +6,6 @@
 
 #include "base/errors.h"
 #include "design/forecast/placement_count.h"
-#include "engine/algorithm/search_outcome.h"
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 #include "puzzle/canonical_form.h"
@@ -162,10 +161,7 @@ class NodeSearchService : public SearchService {
 
   [[nodiscard]] std::optional<SearchProgress> find_logged_progress(
       const std::string& job_id) const override {
-    for (const EntryPointer& entry : node_.list_entries(job_id)) {
-      if (entry->header.has_state()) return describe_progress(entry->header.state());
-    }
-    return std::nullopt;
+    return node_.find_logged_progress(job_id);
   }
 
  private:

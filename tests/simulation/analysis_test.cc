@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <span>
 
+#include "design/analysis/puzzle_edit.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/test_helpers.h"
 #include "puzzle/position.h"
@@ -169,6 +172,66 @@ TEST_F(RunningRemovalTest, SurvivesARestartOfAllNodes) {
   for (const NodeId node_id : {0, 1, 2}) simulator_.crash_node(node_id);
   for (const NodeId node_id : {0, 1, 2}) simulator_.start_node(node_id);
   EXPECT_EQ(job_.wait_for_end(0).outcome.value().analysis, get_expected_analysis());
+}
+
+// The puzzle has one position, and is unsolvable. Without K, its first piece, it is a Huarong Dao.
+class JammedPuzzleAnalysisTest : public testing::Test {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.tuning.max_local_removal_positions = 0;
+    scenario.tuning.min_trace_successor_limit = 1;
+    scenario.tuning.trace_memory_bytes = 4096;
+    return scenario;
+  }
+
+  // Returns once all nodes have searched the puzzle without K for a while.
+  std::string start_removal() {
+    std::string job_id = job_.submit_job(0, {.analyze = true});
+    job_.wait_for_job(0,
+                      [](const Job& job) { return job.progress && job.progress->node_count == 3; });
+    simulator_.run_for(20s);
+    return job_id;
+  }
+
+  Puzzle puzzle_ = parse_puzzle(R"({"start": ["#K##", "IKKJ", "DGHF", "DEEF", "BAAC", "BAAC"],
+                                    "goal":  ["....", ".AA.", ".AA.", "....", "....", "...."]})");
+  SolvedPuzzle solved_ = solve_puzzle("jammed", puzzle_);
+  LargeJob job_{create_scenario(), solved_, {.wait_timeout = 1h}};
+  Simulator& simulator_ = job_.cluster.simulator;
+};
+
+TEST_F(JammedPuzzleAnalysisTest, ACancellationWithoutTheDriverStoresNoProgressOfARemoval) {
+  const std::string job_id = start_removal();
+  simulator_.crash_node(0);
+  job_.cluster.get_service(1).cancel_job(job_id, [](const ServiceResult<Job>&) {});
+  const Job ended = job_.wait_for_end(2);
+  ASSERT_EQ(ended.state, JobState::kCancelled);
+  ASSERT_TRUE(ended.progress);
+  EXPECT_EQ(ended.progress->depth_histogram, solved_.result.depth_histogram);
+  EXPECT_FALSE(ended.progress->best_known_solution);
+}
+
+TEST_F(JammedPuzzleAnalysisTest, ARestartOfAllNodesCountsNoExpansionOfARemoval) {
+  start_removal();
+  for (const NodeId node_id : {0, 1, 2}) simulator_.crash_node(node_id);
+  for (const NodeId node_id : {0, 1, 2}) simulator_.start_node(node_id);
+  const SearchStatistics statistics = job_.wait_for_end(0).outcome.value().statistics;
+  EXPECT_EQ(statistics.recoveries, 1);
+  EXPECT_EQ(statistics.positions_expanded, 2) << "an unsolvable puzzle is enumerated twice";
+}
+
+TEST_F(JammedPuzzleAnalysisTest, ARemovalThatExceedsMaxPositionsAtItsGoalDepthFailsTheJob) {
+  const PuzzleResult reduced = solve_puzzle("reduced", remove_piece(puzzle_, "K").value()).result;
+  const auto depths = std::span(reduced.depth_histogram).first(reduced.optimal_moves.value() + 1);
+  const std::uint64_t restart_count = get_probe_counts()["engine.retain_every_depth"];
+  const std::uint64_t solution_count = get_probe_counts()["scheduler_solution_written"];
+  job_.submit_job(
+      0, {.max_positions = std::reduce(depths.begin(), depths.end()) - 1, .analyze = true});
+  EXPECT_THAT(job_.wait_for_end(0).error,
+              testing::StartsWith("without piece K, the puzzle has more"));
+  EXPECT_EQ(get_probe_counts()["engine.retain_every_depth"], restart_count);
+  EXPECT_EQ(get_probe_counts()["scheduler_solution_written"], solution_count);
 }
 
 TEST(AnalysisTest, LargeAnalysesLeaveTheirThreadsToALaterJob) {

@@ -23,7 +23,6 @@ void end_decided_removal(wire::SearchState& state) {
     return;
   record_probe("engine.decide_removal");
   state.set_is_removable(lower_bound == optimal_moves && upper_bound == optimal_moves);
-  state.clear_goal_key();
   state.set_action(wire::ROUND_ACTION_COMPLETE);
 }
 

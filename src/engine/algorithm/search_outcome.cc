@@ -86,6 +86,13 @@ SearchProgress describe_progress(const wire::SearchState& state) {
   return progress;
 }
 
+void add_analyzed_counts(const wire::AnalysisProgress& analysis, SearchProgress& progress) {
+  const stored::Result& result = analysis.outcome().result();
+  if (result.reachable_positions() == 0) return;
+  progress.depth_histogram.assign(result.depth_histogram().begin(), result.depth_histogram().end());
+  progress.positions_so_far = result.reachable_positions();
+}
+
 std::vector<Move> build_solution(const AttemptContext& context,
                                  std::span<const KeyWord> solution_keys) {
   const PositionSpace& space = *context.space;

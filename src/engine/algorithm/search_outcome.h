@@ -19,6 +19,9 @@ Duration get_reported_search_time(const wire::SearchState& state);
 // Returns the completed depths of `state`, with its width and its search time.
 SearchProgress describe_progress(const wire::SearchState& state);
 
+// Replaces the counts of `progress` with those of the job's own search, if its result has any.
+void add_analyzed_counts(const wire::AnalysisProgress& analysis, SearchProgress& progress);
+
 // Returns the moves between the positions of `solution_keys`.
 std::vector<Move> build_solution(const AttemptContext& context,
                                  std::span<const KeyWord> solution_keys);

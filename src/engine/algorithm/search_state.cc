@@ -370,7 +370,10 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else {
     state.set_action(wire::ROUND_ACTION_STEP);
   }
-  if (state.has_removal() && !has_search_failed(state)) end_decided_removal(state);
+  if (state.has_removal()) {
+    if (!has_search_failed(state)) end_decided_removal(state);
+    state.clear_goal_key();  // A goal ends a removal, which retains no depth for a trace.
+  }
   record_step(state);
   schedule_snapshot(state, summary);
 }

@@ -23,6 +23,13 @@ constexpr Duration kMaxFallbackDelay = std::chrono::seconds(60);
 constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
 constexpr Duration kStorageRetryDelay = std::chrono::seconds(30);
 
+bool has_removal_snapshot(const InviteReplies& replies) {
+  return std::ranges::any_of(replies, [](const auto& reply) {
+    return std::ranges::any_of(reply.second.entries(), &wire::SearchState::has_removal,
+                               &wire::EntryHeader::state);
+  });
+}
+
 }  // namespace
 
 void JobDriver::handle_failure(const wire::Failure& failure) {
@@ -216,6 +223,8 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .has_machines = share_.get_share() && !share_.is_share_empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step(),
                       .units = node_.get_job(request_.job_id)->units};
+  // All nodes have then lost the analysis, and with it the job's own search.
+  input.has_started |= !analysis_ && has_removal_snapshot(input.replies);
   input.lacks_node =
       std::ranges::any_of(environment_.configuration->get_node_ids(),
                           [&](NodeId node_id) { return !input.replies.contains(node_id); });

@@ -224,9 +224,9 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   const bool estimates_lost_work =
       replays && !follows_planned_end(input, plan.epoch) && plan.replayed_share < 0.5;
   plan.counters = recover_counters(
-      input.replies, input.known_counters,
-      estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
-                          : 0);
+      input, estimates_lost_work
+                 ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
+                 : 0);
   // A suspended snapshot on a disk can have been resumed before.
   const bool repeats_expansions = replays || get_sum(plan.counters, kExpandedCounter) !=
                                                  get_sum(state.counters(), kExpandedCounter);
@@ -347,7 +347,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   }
   for (const auto& [node_id, reply] : input.replies)
     plan.epoch = std::max(plan.epoch, reply.next_epoch());
-  plan.counters = recover_counters(input.replies, input.known_counters, 0);
+  plan.counters = recover_counters(input, 0);
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
   if (!states.empty()) {
@@ -370,7 +370,9 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   return plan;
 }
 
-SumList recover_counters(const InviteReplies& replies, SumList known_counters, double lost_share) {
+SumList recover_counters(const RecoveryInput& input, double lost_share) {
+  const InviteReplies& replies = input.replies;
+  SumList known_counters = input.known_counters;
   const auto get_expanded_count = [](const SumList& counters) {
     return get_sum(counters, kExpandedCounter);
   };
@@ -385,7 +387,9 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters, d
   std::uint64_t logged_count = 0;
   for (const auto& [node_id, reply] : replies) {
     keep_newer(reply.counters());
-    for (const wire::EntryHeader& entry : reply.entries()) keep_newer(entry.state().counters());
+    for (const wire::EntryHeader& entry : reply.entries()) {
+      if (entry.state().job_digest() == input.job_digest) keep_newer(entry.state().counters());
+    }
     logged_count = std::max(logged_count, reply.logged_expanded_count());
     recovery_count = std::max(recovery_count, reply.logged_recovery_count());
   }

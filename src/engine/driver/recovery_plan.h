@@ -53,6 +53,6 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
 
 // Returns the job's counters. They include the work of the aborted round, with an estimate for the
 // `lost_share` of its members that have not replied.
-SumList recover_counters(const InviteReplies& replies, SumList known_counters, double lost_share);
+SumList recover_counters(const RecoveryInput& input, double lost_share);
 
 }  // namespace neroli

@@ -7,7 +7,7 @@
 
 namespace neroli {
 
-void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply) {
   std::uint64_t history_id = 0;
   std::uint64_t attempt_id = 0;
   IntervalDeltaCoder coder;
@@ -22,6 +22,8 @@ void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
     *listed.mutable_covered() = coder.encode_next(decode_intervals(header.covered()));
     listed.clear_expanded_count();
     listed.clear_recovery_count();
+    listed.clear_job_digest();
+    if (header.job_digest() != job_digest) continue;
     reply.set_logged_recovery_count(
         std::max(reply.logged_recovery_count(), header.recovery_count()));
     reply.set_logged_expanded_count(

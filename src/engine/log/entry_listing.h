@@ -10,8 +10,9 @@
 // only the differences of their IDs and intervals.
 namespace neroli {
 
+// The logged counts are those of `job_digest`: an analysis leaves entries of several searches.
 // Precondition: `entries` are in the order of descending steps.
-void encode_listing(const EntryList& entries, wire::InviteReply& reply);
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply);
 
 struct ListedEntry {
   const wire::EntryHeader* header = nullptr;  // Without the fields below.

@@ -27,6 +27,7 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
   header.set_slot(slot);
   header.set_expanded_count(get_sum(state.counters(), kExpandedCounter));
   header.set_recovery_count(get_sum(state.counters(), kRecoveryCounter));
+  header.set_job_digest(state.job_digest());
   header.set_is_compressible(state.table_load() > 0);
   *header.mutable_covered() = encode_intervals(covered);
   if (kind == wire::ENTRY_KIND_SNAPSHOT && !state.is_replay()) {

@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/analysis_progress.h"
+#include "engine/protocol/search_history.h"
 #include "jobs/job_record.h"
 #include "runtime/file_wait.h"
 #include "runtime/roster.h"
@@ -103,6 +105,21 @@ EntryList SearchNode::list_entries(const std::string& job_id) const {
   const auto job = jobs_.find(job_id);
   return job != jobs_.end() && job->second.shared ? job->second.shared->log->list_entries()
                                                   : EntryList{};
+}
+
+// The snapshots of a removal describe another puzzle.
+std::optional<SearchProgress> SearchNode::find_logged_progress(const std::string& job_id) const {
+  if (const auto job = jobs_.find(job_id);
+      job != jobs_.end() && job->second.analysis.has_outcome()) {
+    SearchProgress progress;
+    add_analyzed_counts(job->second.analysis, progress);
+    return progress;
+  }
+  for (const EntryPointer& entry : list_entries(job_id)) {
+    if (entry->header.has_state() && !entry->header.state().has_removal())
+      return describe_progress(entry->header.state());
+  }
+  return std::nullopt;
 }
 
 std::map<std::string, NodeId> SearchNode::list_drivers() const {
@@ -500,7 +517,9 @@ void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
   if (const auto member = members_.find(invite.attempt_id()); member != members_.end())
     member->second->set_listed_entries(entries);
   environment_.compute_executor->submit_short_work(
-      [answer, entries = std::move(entries)] { encode_listing(entries, *answer); },
+      [answer, entries = std::move(entries), job_digest = compute_job_digest(invite)] {
+        encode_listing(entries, job_digest, *answer);
+      },
       [this, answer, reply, invite] { check_links(invite, answer, reply); });
 }
 

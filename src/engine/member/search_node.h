@@ -28,6 +28,8 @@ class SearchNode {
   std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
   // Returns the job's log entries on this node, by descending step.
   [[nodiscard]] EntryList list_entries(const std::string& job_id) const;
+  // Returns the latest progress of the job's own search that this node knows without its driver.
+  [[nodiscard]] std::optional<SearchProgress> find_logged_progress(const std::string& job_id) const;
 
   // Returns an invitation to a new attempt that this node drives.
   wire::Invite create_invite(const SearchRequest& request);

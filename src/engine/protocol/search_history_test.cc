@@ -124,7 +124,7 @@ TEST(SearchHistoryTest, RecoveryIgnoresTheSnapshotOfAnotherPuzzleOrOtherOptions)
     RecoveryInput input{.replies = {},
                         .members = {wire::MemberId()},
                         .job_digest = compute_job_digest(later_invite)};
-    encode_listing({snapshot}, input.replies[0]);
+    encode_listing({snapshot}, input.job_digest, input.replies[0]);
     NodeResources node;
     node.memory.thread_count = 1;
     return plan_recovery(input, node).join.has_value();

@@ -63,7 +63,7 @@ class ReplayPlanTest : public ::testing::Test {
     for (Slot slot = 0; slot < logs.size(); ++slot) {
       std::ranges::sort(logs[slot], std::greater<>(),
                         [](const EntryPointer& entry) { return entry->header.step(); });
-      encode_listing(logs[slot], replies[slot]);
+      encode_listing(logs[slot], /*job_digest=*/0, replies[slot]);
       listings.push_back(&replies[slot]);
     }
     return plan_replay(state, listings, member_count, needs_trace);
