@@ -1,5 +1,7 @@
 #include "runtime/peer_health.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -16,6 +18,9 @@ constexpr int kPingsPerTimeout = 6;
 // A peer that has answered throughout a long wait has much work to lose.
 constexpr int kWaitsPerExtraTimeout = 8;
 constexpr Duration kMaxExtraTimeout = std::chrono::seconds(10);
+// A peer that returns later than this after its report was down, not delayed.
+constexpr Duration kMaxBackoff = std::chrono::seconds(10);
+constexpr int kBackoffDecayDivisor = 60;  // The backoff falls by one second per minute.
 // How long a node does not relay after it was silent, and after its connection failed.
 constexpr Duration kSilenceSuspicion = std::chrono::seconds(5);
 constexpr Duration kDisconnectSuspicion = std::chrono::milliseconds(300);
@@ -35,9 +40,38 @@ PeerHealth::PeerHealth(Environment& environment) : environment_(environment) {
   network.add_disconnect_handler(std::bind_front(&PeerHealth::handle_disconnect, this));
   network.set_contact_handler([this](NodeId sender) {
     Peer& peer = peers_[sender];
-    peer.contact_time = tick_time_;
+    record_contact(peer);
     peer.is_disconnected = false;
   });
+}
+
+void PeerHealth::record_contact(Peer& peer) {
+  peer.contact_time = tick_time_;
+  const Duration silence = std::exchange(peer.reported_silence, {});
+  if (silence == Duration::zero() ||
+      environment_.clock->get_time() - peer.report_time > kMaxBackoff)
+    return;
+  record_probe("health.false_suspicion");
+  raise_backoff(2 * silence);
+  spdlog::info("a suspected peer is alive; the timeouts back off by {} ms",
+               get_backoff() / std::chrono::milliseconds(1));
+}
+
+Duration PeerHealth::get_backoff() const {
+  const TimePoint now = environment_.clock->get_time();
+  return (std::max(backoff_end_time_, now) - now) / kBackoffDecayDivisor;
+}
+
+void PeerHealth::raise_backoff(Duration backoff) {
+  backoff_end_time_ =
+      std::max(backoff_end_time_, environment_.clock->get_time() +
+                                      std::min(backoff, kMaxBackoff) * kBackoffDecayDivisor);
+}
+
+Duration PeerHealth::get_watch_extra_timeout() const {
+  Duration timeout{};
+  for (const auto& [id, watch] : watches_) timeout = std::max(timeout, watch->extra_timeout_);
+  return timeout - timeout % kHealthTickInterval;
 }
 
 void PeerHealth::check_links(std::set<NodeId> peer_ids, Duration timeout,
@@ -66,7 +100,7 @@ void PeerHealth::handle_message(NodeId sender, const std::string& message) {
     ping.set_is_answer(true);
     environment_.network->send_message(sender, Channel::kHealth, ping.SerializeAsString());
   } else if (sender != ping.target_id()) {
-    peers_[ping.target_id()].contact_time = tick_time_;
+    record_contact(peers_[ping.target_id()]);
   } else {
     clear_suspicion(sender);
     peak_round_trip_ = std::clamp(tick_time_ - Duration(ping.send_nanoseconds()), peak_round_trip_,
@@ -81,6 +115,7 @@ void PeerHealth::handle_disconnect(NodeId peer_id) {
   Peer& peer = peers_[peer_id];
   peer.suspected_until =
       std::max(peer.suspected_until, environment_.clock->get_time() + kDisconnectSuspicion);
+  peer.reported_silence = {};  // The next contact can be another process.
   bool is_awaited = false;
   visit_watches([&](PeerWatch& watch) {
     if (!watch.start_times_.contains(peer_id)) return;
@@ -125,7 +160,8 @@ void PeerHealth::schedule_tick() {
     record_tick_interval(thread_time < interval / kMinStarvationFactor ? interval : Duration());
     tick_time_ += kHealthTickInterval;
     peak_round_trip_ -= peak_round_trip_ / kPeakDecayTickCount;
-    visit_watches([this](PeerWatch& watch) { check_watch(watch); });
+    const Duration extra_timeout = get_extra_timeout();
+    visit_watches([&](PeerWatch& watch) { check_watch(watch, extra_timeout); });
     advance_link_checks();
   });
 }
@@ -145,18 +181,21 @@ bool PeerHealth::check_starvation() {
   return true;
 }
 
-void PeerHealth::check_watch(PeerWatch& watch) {
+void PeerHealth::check_watch(PeerWatch& watch, Duration extra_timeout) {
   if (!watch.start_times_.empty()) schedule_tick();
   for (const auto& [peer_id, start_time] : watch.start_times_) {
-    const Peer& peer = peers_[peer_id];
+    Peer& peer = peers_[peer_id];
     const Duration silence = tick_time_ - std::max(start_time, peer.contact_time);
     const Duration timeout =
         watch.timeout_ +
         std::min((tick_time_ - silence - start_time) / kWaitsPerExtraTimeout, kMaxExtraTimeout);
-    const Duration ping_interval = timeout / kPingsPerTimeout;
-    if (silence >= timeout + peak_round_trip_) {
+    // A ping also finds a refusal, so its interval grows less than the timeout.
+    const Duration ping_interval = (timeout + watch.extra_timeout_ / 4) / kPingsPerTimeout;
+    if (silence >= timeout + extra_timeout + peak_round_trip_) {
       record_probe("health.silent_peer");
       suspect_peer(peer_id);
+      peer.reported_silence = silence;
+      peer.report_time = environment_.clock->get_time();
       watch.report_failure(peer_id, PeerFailure::kSilence);
       return;
     }

@@ -32,6 +32,49 @@ TEST_F(PeerHealthTest, ReportsASilentPeerAtTheTimeout) {
   EXPECT_TRUE(health.is_suspected(1));
 }
 
+TEST_F(PeerHealthTest, BacksOffAfterAFalseSuspicionAndDecays) {
+  const auto is_pause_reported = [this] {
+    has_failed = false;
+    watch.set_awaited(1, false);
+    watch.set_awaited(1, true);
+    simulator.pause_node(1);
+    simulator.run_for(2500ms);
+    simulator.resume_node(1);
+    simulator.run_for(30s);
+    return has_failed;
+  };
+  EXPECT_TRUE(is_pause_reported());
+  EXPECT_GT(health.get_backoff(), 1s);
+  EXPECT_FALSE(is_pause_reported());
+  simulator.run_for(2min);
+  EXPECT_EQ(health.get_backoff(), 0s);
+  EXPECT_TRUE(is_pause_reported());
+}
+
+TEST_F(PeerHealthTest, DoesNotBackOffForAPeerThatWasDown) {
+  simulator.pause_node(1);
+  simulator.run_for(15s);
+  simulator.resume_node(1);
+  simulator.run_for(1s);
+  EXPECT_TRUE(has_failed);
+  EXPECT_EQ(health.get_backoff(), 0s);
+}
+
+TEST_F(PeerHealthTest, BackoffDoesNotDelayARefusal) {
+  health.raise_backoff(10s);
+  simulator.crash_node(1);
+  EXPECT_TRUE(wait_for_failure(300ms));
+}
+
+TEST_F(PeerHealthTest, ExtraTimeoutEndsWithItsWatch) {
+  {
+    PeerWatch other_watch(health, 1s, nullptr);
+    other_watch.set_extra_timeout(5s);
+    EXPECT_EQ(health.get_extra_timeout(), 5s);
+  }
+  EXPECT_EQ(health.get_extra_timeout(), 0s);
+}
+
 TEST_F(PeerHealthTest, ReportsARefusingPeerBeforeTheTimeout) {
   simulator.crash_node(1);
   EXPECT_TRUE(wait_for_failure(300ms));

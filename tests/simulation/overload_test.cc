@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/peer_health.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -42,6 +43,23 @@ TEST(OverloadTest, RecoveryWaitsForTransfersThatProgress) {
   RunningJob job(scenario, 49);
   EXPECT_EQ(lose_node_while_slow(job, options, 4).recoveries, 1);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(OverloadTest, OneFalseSuspicionMakesEveryNodeTolerateSuchPauses) {
+  constexpr NodeId kNodeCount = 9;
+  RunningJob job(create_long_job_scenario(kNodeCount, 1));
+  // The first pause outlasts the timeout, and each later one would. The driver's is the last.
+  for (NodeId count = 1; count <= kNodeCount; ++count) {
+    job.simulator.pause_node(kNodeCount - count);
+    job.simulator.run_for(3s);
+    job.simulator.resume_node(kNodeCount - count);
+    job.simulator.run_for(2s);
+  }
+  EXPECT_FALSE(job.wait_for_depth(0, 0).has_ended());
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+  job.simulator.run_for(10min);
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id)
+    EXPECT_EQ(job.simulator.get_environment(node_id).peer_health->get_extra_timeout(), 0s);
 }
 
 class LongDepthTest : public testing::TestWithParam<std::size_t> {};

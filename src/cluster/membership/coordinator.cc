@@ -8,13 +8,15 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
 
 using std::chrono::milliseconds;
 
-// A node is dead if it has answered neither a heartbeat within this time nor any later one.
+// A node is dead if it has answered neither a heartbeat within this time, plus
+// PeerHealth::get_extra_timeout(), nor any later one.
 constexpr Duration kHeartbeatTimeout = milliseconds(1800);
 // A round that ends this much too late shows that this node was paused, and nothing about others.
 constexpr Duration kMaxTimerDelay = milliseconds(300);
@@ -89,8 +91,9 @@ void Coordinator::remove_worker(Worker& worker) {
 
 void Coordinator::remove_silent_workers() {
   const TimePoint now = environment_.clock->get_time();
+  const Duration timeout = kWorkerRemovalTimeout + environment_.peer_health->get_extra_timeout();
   for (Worker& worker : workers_) {
-    if (worker == Worker{} || now - contacts_.at(worker.id).time < kWorkerRemovalTimeout) continue;
+    if (worker == Worker{} || now - contacts_.at(worker.id).time < timeout) continue;
     spdlog::info("worker {} at {} has left", worker.id, worker.address);
     remove_worker(worker);
   }
@@ -134,6 +137,7 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   heartbeat.set_roster_id(roster_id_);
   heartbeat.set_epoch(environment_.configuration->get_epoch());
   heartbeat.set_useful_machine_count(useful_machine_count_);
+  heartbeat.set_backoff_ms(environment_.peer_health->get_backoff() / milliseconds(1));
   if (!queue_limits_.empty())
     heartbeat.set_max_queued_bytes(std::ranges::min(std::views::values(queue_limits_)));
   if (std::exchange(sends_capacities_, false)) {
@@ -161,12 +165,14 @@ void Coordinator::send_heartbeat() {
 
   const wire::MembershipRequest request = create_heartbeat();
   const auto round = std::make_shared<Round>(
-      Round{sequence_, last_heartbeat_time_, roster_id_, environment_.configuration});
+      Round{sequence_, last_heartbeat_time_,
+            kHeartbeatTimeout + environment_.peer_health->get_extra_timeout(), roster_id_,
+            environment_.configuration});
   const std::weak_ptr<Coordinator> weak_self = weak_from_this();
   gatherer_.gather_replies({.service = GatherService::kMembership,
                             .targets = environment_.roster->list_ids(),
                             .payload = request.SerializeAsString(),
-                            .timeout = kHeartbeatTimeout,
+                            .timeout = round->timeout,
                             .on_reply =
                                 [weak_self, round](NodeId node, const GatherReply& reply) {
                                   if (const auto self = weak_self.lock())
@@ -204,12 +210,18 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
       if (capacities_[other] == 0) capacities_[other] = message.capacities(other);
     }
   }
+  environment_.peer_health->raise_backoff(milliseconds(message.backoff_ms()));
   Contact& contact = contacts_[node];
   contact.time = environment_.clock->get_time();
   contact.capacity_bytes = message.capacity_bytes();
   if (std::exchange(contact.boot_id, reply.boot_id) == reply.boot_id &&
       observations_[node].state == NodeState::kDead) {
     contact.flapping_until = contact.time + kFlappingPeriod;
+    // The cause can also be a cut link, so the backoff is limited by what a false death costs.
+    constexpr int kMaxBackoffFactor = 4;
+    PeerHealth& health = *environment_.peer_health;
+    health.raise_backoff(
+        std::min(round.timeout, kMaxBackoffFactor * health.get_watch_extra_timeout()));
   }
   const NodeState state = message.is_ready() ? NodeState::kReady : NodeState::kLive;
   observe_node(node, {state, reply.boot_id, round.sequence, message.is_opening_store()});
@@ -222,7 +234,7 @@ bool Coordinator::has_silent_machine(std::uint64_t sequence) const {
 }
 
 void Coordinator::finish_round(const Round& round) {
-  if (environment_.clock->get_time() - round.start_time > kHeartbeatTimeout + kMaxTimerDelay) {
+  if (environment_.clock->get_time() - round.start_time > round.timeout + kMaxTimerDelay) {
     if (!late_sequence_) late_sequence_ = sequence_;
     // One pause delays only the rounds that began before it.
     if (round.sequence <= *late_sequence_ || !has_silent_machine(*late_sequence_)) return;

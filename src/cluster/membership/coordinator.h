@@ -94,6 +94,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   struct Round {
     std::uint64_t sequence = 0;
     TimePoint start_time;
+    Duration timeout{};
     std::uint64_t roster_id = 0;
     ConfigurationPointer configuration;
     std::vector<NodeId> follower_ids{};

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -33,6 +34,17 @@ wire::MembershipReply parse_reply(const GatherReply& reply) {
 // Whole mebibytes keep the replies of similar nodes equal, so that a gather combines them.
 std::uint64_t compute_queue_limit(const Environment& environment) {
   return std::min<std::uint64_t>(kMaxQueuedBytes, environment.memory_limit_bytes / 4 >> 20 << 20);
+}
+
+// Adopts the coordinator's backoff, and reports a clearly greater one. The replies of the other
+// nodes stay equal.
+void exchange_backoff(PeerHealth& health, const wire::Heartbeat& heartbeat,
+                      wire::MembershipReply& reply) {
+  constexpr Duration kMinReportedDifference = milliseconds(100);
+  const milliseconds announced(heartbeat.backoff_ms());
+  health.raise_backoff(announced);
+  if (health.get_backoff() >= announced + kMinReportedDifference)
+    reply.set_backoff_ms(health.get_backoff() / milliseconds(1));
 }
 
 std::string encode_ping() {
@@ -154,7 +166,10 @@ void Membership::ping_nodes(std::vector<NodeId> nodes, Duration timeout,
 wire::MembershipReply Membership::handle_request(NodeId origin,
                                                  const wire::MembershipRequest& request) {
   wire::MembershipReply reply;
-  if (request.has_heartbeat()) reply.set_is_accepted(accept_heartbeat(origin, request.heartbeat()));
+  if (request.has_heartbeat()) {
+    exchange_backoff(*environment_.peer_health, request.heartbeat(), reply);
+    reply.set_is_accepted(accept_heartbeat(origin, request.heartbeat()));
+  }
   if (request.has_vote()) reply.set_is_accepted(grant_vote(request.vote()));
   if (coordinator_ && (request.has_vote() || request.has_send_heartbeat())) {
     coordinator_->request_heartbeat();
@@ -383,7 +398,7 @@ void Membership::start_campaign(std::optional<Ballot> failed_ballot) {
       {.service = GatherService::kMembership,
        .targets = list_all_nodes(environment_),
        .payload = request.SerializeAsString(),
-       .timeout = kVoteTimeout,
+       .timeout = kVoteTimeout + environment_.peer_health->get_extra_timeout(),
        .is_sufficient = [is_won](const GatherReplies&) { return is_won(); },
        .on_reply =
            [voter_ids](NodeId node, const GatherReply& reply) {

@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "cluster/replication/record_exchange.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -164,7 +165,8 @@ void Assignments::reassign_orphaned_jobs() {
   if (suspects.empty()) return;
   is_reassigning_ = true;
   membership_.ping_nodes(
-      std::move(suspect_nodes), kOrphanCheckTimeout,
+      std::move(suspect_nodes),
+      kOrphanCheckTimeout + context_.environment.peer_health->get_extra_timeout(),
       [this, suspects](const std::map<NodeId, BootId>& boot_ids) {
         std::vector<JobId> ids;
         for (const ProcessId& suspect : suspects) {

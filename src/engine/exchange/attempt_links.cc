@@ -31,7 +31,9 @@ AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
       watch_(*environment.peer_health, node.tuning.silence_timeout,
              [this](NodeId peer, PeerFailure cause) {
                handle_failure_(create_link_failure(node_.node_id, peer, cause));
-             }) {}
+             }) {
+  watch_.set_extra_timeout(counters_->get_extra_timeout());
+}
 
 void AttemptLinks::add_peer(const wire::MemberId& peer) {
   set_boot_id(peer.node_id(), peer.boot_id());
@@ -256,10 +258,7 @@ void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
 
 void AttemptLinks::set_round_duration(Duration duration) {
   has_long_rounds_ = duration >= node_.tuning.min_deferring_round_duration;
-}
-
-void AttemptLinks::set_extra_timeout(Duration duration) {
-  watch_.set_timeout(node_.tuning.silence_timeout + duration);
+  watch_.set_extra_timeout(counters_->get_extra_timeout());
 }
 
 // The receiver of a probe notices if an earlier frame is lost, or if it has restarted.
@@ -292,8 +291,9 @@ void AttemptLinks::check_deliveries() {
   schedule_delivery_check();
   const Duration timeout = node_.tuning.delivery_timeout;
   if (timeout * delivery_check_count_++ / kChecksPerDeliveryTimeout >=
-      timeout + std::chrono::floor<std::chrono::seconds>(node_.tuning.max_time_per_byte *
-                                                         undelivered_bytes)) {
+      timeout + environment_.peer_health->get_extra_timeout() +
+          std::chrono::floor<std::chrono::seconds>(node_.tuning.max_time_per_byte *
+                                                   undelivered_bytes)) {
     record_probe("engine.stalled_link");
     ++report_counts[*stalled_peer];
     handle_failure_(suspect_peer(*stalled_peer, "frames have stopped arriving"));

@@ -65,9 +65,8 @@ class AttemptLinks {
   // A peer is awaited while it owes a frame, credit or a prompt acknowledgement.
   void set_awaited(NodeId peer, bool owes_frame);
 
+  // Also applies the current JobCounters::get_extra_timeout().
   void set_round_duration(Duration duration);
-  // A false suspicion repeats a round, so long rounds tolerate more silence.
-  void set_extra_timeout(Duration duration);
 
   void handle_disconnect(NodeId peer);
 

@@ -7,6 +7,7 @@
 #include "engine/log/copy_placement.h"
 #include "engine/protocol/message_codec.h"
 #include "runtime/configuration.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -374,10 +375,12 @@ void CopySender::restart_timeout(Transfer& transfer) {
           ? 2 * tuning.silence_timeout
           : tuning.stall_timeout +
                 tuning.max_time_per_byte * static_cast<std::int64_t>(get_copy_part_size(node_));
-  transfer.timeout = environment_.clock->start_timer(timeout, [this, receiver = transfer.receiver] {
-    fail_transfer(receiver, kRefusalDelay);
-    window_->fail_stalled_transfers(receiver);
-  });
+  transfer.timeout =
+      environment_.clock->start_timer(timeout + environment_.peer_health->get_extra_timeout(),
+                                      [this, receiver = transfer.receiver] {
+                                        fail_transfer(receiver, kRefusalDelay);
+                                        window_->fail_stalled_transfers(receiver);
+                                      });
 }
 
 void CopySender::send_message(const Transfer& transfer, wire::CopyPart part) {

@@ -266,7 +266,6 @@ void AttemptMember::record_join(const wire::SearchState& state) {
   is_alone_ = state.members_size() == 1;
   counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
   counters_.has_planned_end = counters_.has_aborted_tasks = false;
-  links_.set_extra_timeout(counters_.get_extra_timeout());
 }
 
 void AttemptMember::install_join(const wire::Join& join) {
@@ -355,12 +354,11 @@ void AttemptMember::start_single_task_rounds() {
 void AttemptMember::end_round(const wire::RoundSummary& summary) {
   round_end_time_ = environment_.clock->get_time();
   const Duration elapsed = round_end_time_ - round_->start_time;
-  links_.set_round_duration(elapsed);
   const bool is_whole_step = table_ && table_->get_state().suspension() == wire::SUSPENSION_NONE &&
                              !table_->get_state().has_partial_results() &&
                              !summary.has_unfinished_intervals();
   counters_.step_duration = std::max(elapsed, is_whole_step ? Duration() : counters_.step_duration);
-  links_.set_extra_timeout(counters_.get_extra_timeout());
+  links_.set_round_duration(elapsed);
   const std::shared_ptr<RoundTable> table = get_table();
   const std::uint32_t old_width = table->get_grid().get_width();
   if (auto failure = capture_failure(node_.node_id, [&] { table->end_round(summary); })) {

@@ -237,7 +237,7 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
   gatherer_.gather_replies(
       {GatherService::kSearch, std::move(targets), std::move(payload),
        std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor) +
-           get_counters(call.job_id())->get_extra_timeout(),
+           environment_.peer_health->get_extra_timeout(),
        std::move(is_sufficient)},
       std::move(count_and_complete));
 }
@@ -530,7 +530,7 @@ void SearchNode::check_links(const wire::Invite& invite,
   environment_.peer_health->check_links(
       list_exchange_peers(member_ids, resources_.node_id, environment_.roster->get_size(),
                           resources_.tuning),
-      resources_.tuning.gather_timeout / 2,
+      (resources_.tuning.gather_timeout + environment_.peer_health->get_extra_timeout()) / 2,
       [answer, reply](const std::set<NodeId>& unreachable_ids) {
         answer->mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
         reply(answer->SerializeAsString());

@@ -91,10 +91,10 @@ struct JobCounters {
     retired_until = now + duration * (1 << std::min(retirement_count++, kMaxDoublingCount));
   }
 
-  // Returns what the timeouts of the job's peers grow by. The event thread of a member with long
-  // steps can be busy for seconds, also in a replay and between two attempts.
+  // Returns what the timeouts of the job's peers grow by. A false suspicion costs more than a step,
+  // and long steps delay messages by seconds, also in a replay and between two attempts.
   [[nodiscard]] Duration get_extra_timeout() const {
-    constexpr int kStepsPerExtraTimeout = 8;
+    constexpr int kStepsPerExtraTimeout = 2;
     return std::min<Duration>(step_duration / kStepsPerExtraTimeout, std::chrono::seconds(10));
   }
 
