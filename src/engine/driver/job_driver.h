@@ -131,6 +131,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
+  void send_join(const wire::SearchCall& call, std::vector<NodeId> node_ids, bool is_retry);
   void record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                     Duration elapsed);
   void start_monitors();

@@ -336,13 +336,21 @@ void JobDriver::start_replay(const wire::Join& join) {
   call.set_job_id(request_.job_id);
   *call.mutable_join() = join;
   call.mutable_join()->set_attempt_id(attempt_->id);
-  // The others would wait forever for a live member that has missed its join.
-  const auto check_replies = [this,
-                              member_count = state_.members_size()](const GatherReplies& replies) {
-    if (std::ssize(replies) < member_count && !attempt_->member->has_ended_round())
-      restart_attempt("a member has not answered its join");
+  send_join(call, list_member_node_ids(state_), /*is_retry=*/false);
+}
+
+// The others would wait forever for a live member that has missed its join. Mostly only its reply
+// is late, because it waits behind the replay's data.
+void JobDriver::send_join(const wire::SearchCall& call, std::vector<NodeId> node_ids,
+                          bool is_retry) {
+  const auto check_replies = [this, call, node_ids, is_retry](const GatherReplies& replies) {
+    std::vector<NodeId> silent_ids = node_ids;
+    std::erase_if(silent_ids, [&](NodeId node_id) { return replies.contains(node_id); });
+    if (silent_ids.empty() || attempt_->member->has_ended_round()) return;
+    if (is_retry) return restart_attempt("a member has not answered its join");
+    send_join(call, std::move(silent_ids), /*is_retry=*/true);
   };
-  node_.call_nodes(call, list_member_node_ids(state_), bind_to_attempt(check_replies));
+  node_.call_nodes(call, std::move(node_ids), bind_to_attempt(check_replies));
 }
 
 }  // namespace neroli
