@@ -9,7 +9,7 @@ import json
 import re
 import shutil
 
-from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_tests
+from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_tests, wait_until
 
 FIXTURES = REPOSITORY / "tests" / "fixtures"
 UNFINISHED_PUZZLE = WORKLOADS / "sliding-step-100m.toml"
@@ -99,6 +99,41 @@ class UpgradeFrom041Test(UpgradeTest):
         link_path.resolve().replace(link_path)
         self.start_upgraded_cluster(node_ids=[0, 1, 2])
         self.assert_all_jobs_present()
+
+
+class DirectoryOf041Test(CommandTest):
+    """The directory of `cluster up --threads 1 --memory 192MiB`, after `down` during a search.
+
+    It lacks `token`, `secret` and the larger segment files, and its client token is all zeros.
+    """
+
+    JOB_ID = "84893288ef4607875563253909bacb7d11866a0246206f9c90401b58a1d0de31"
+    PUZZLE = WORKLOADS / "sliding-slide-30m.toml"
+
+    def test_up_keeps_the_settings_and_tokens_and_replaces_the_segment_files(self):
+        directory = self.directory / "main"
+        config_path = directory / "cluster.toml"
+        self.run_cluster("init", "--local", 3)
+        config_with_free_ports = config_path.read_text()
+        shutil.unpack_archive(FIXTURES / "directory-0.4.1.tar.xz", directory)
+        nonce_line = NONCE_PATTERN.search(config_path.read_text())[0]
+        config_path.write_text(NONCE_PATTERN.sub(nonce_line, config_with_free_ports))
+        segment_paths = list(directory.glob("node-*/positions/*"))
+        self.assertEqual(len(segment_paths), 2)
+
+        self.addCleanup(self.run_cluster, "down")
+        self.run_cluster("up")
+        self.assertIn("threads=1 memory=192MiB", (directory / "node-0.log").read_text())
+        self.assertRegex(self.run_cluster("list-tokens").stdout, r"admin +anna")
+
+        self.write_file("client/token", "0" * 64)
+        client_config_path = self.write_file("client/cluster.toml", config_path.read_text())
+        (job,) = self.run_json("result", self.JOB_ID, "--wait", "--config", client_config_path)
+        self.assert_expected_result(self.PUZZLE, job["result"])
+        wait_until(
+            lambda: not any(path.exists() for path in segment_paths),
+            "the segment files of 0.4.1 are removed",
+        )
 
 
 if __name__ == "__main__":
