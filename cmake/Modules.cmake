@@ -84,8 +84,10 @@ function(neroli_add_module name)
       set(label gtest_real_time)
     endif()
     set(properties LABELS ${label})
-    # With a sanitizer, some simulations take minutes, so they start first.
-    if(name STREQUAL cluster_simulation)
+    # With a sanitizer, some tests of these modules take minutes, so they start first.
+    if(name STREQUAL move_generation)
+      list(APPEND properties COST 25)
+    elseif(name MATCHES "^(cluster_simulation|depth_step|design|reference|table_bounds)$")
       list(APPEND properties COST 20)
     endif()
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600

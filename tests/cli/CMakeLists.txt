@@ -38,4 +38,6 @@ set_tests_properties(cli_job_index PROPERTIES RESOURCE_LOCK loopback_ports)
 neroli_add_python_test(cli_slow_link slow_client_test.py SlowLinkTest)
 neroli_add_python_test(cli_blocked_output slow_client_test.py BlockedOutputTest)
 neroli_add_python_test(cli_full_directory slow_client_test.py FullDirectoryTest)
-set_tests_properties(cli_blocked_output cli_full_directory cli_slow_link cli_ssh PROPERTIES COST 200)
+set_tests_properties(cli_blocked_output cli_full_directory cli_slow_link cli_upgrade PROPERTIES COST 200)
+# Most of its commands compress the program, so it takes 9 minutes on shared cores.
+set_tests_properties(cli_ssh PROPERTIES TIMEOUT 1800 COST 400)

@@ -3,7 +3,7 @@
 # Adds an expected failure for a row of docs/known-issues.md.
 function(add_known_bug name kind symptom script)
   neroli_add_python_test(known_bug_${name} expect_failure.py ${kind} "${symptom}" ${script} ${ARGN})
-  set_tests_properties(known_bug_${name} PROPERTIES LABELS ci_known_bugs TIMEOUT 180)
+  set_tests_properties(known_bug_${name} PROPERTIES LABELS ci_known_bugs)
 endfunction()
 
 # The longest tests start first.
