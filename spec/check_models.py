@@ -85,6 +85,14 @@ CONFIGURATIONS = {
         f"{ONE_TO_THREE} OMIT_RESTART_OF_CATCH_UP",
         f"{ONE_TO_THREE} OMIT_NEW_SOURCES",
     ],
+    "epoch_marker": [
+        "REPLICA_COUNT=3",
+        "REPLICA_COUNT=3 OMIT_MARKER_CHECK",
+        "REPLICA_COUNT=3 OMIT_PHASE_CHECK",
+        "REPLICA_COUNT=3 OMIT_MAJORITY",
+        "REPLICA_COUNT=3 OMIT_MARKER_IN_BOOTSTRAP",
+        "REPLICA_COUNT=3 OMIT_MARKER_IN_CATCH_UP",
+    ],
     "resize_ballots": ["", "OMIT_TERM_READ", "OMIT_EPOCH_OF_BALLOT", "OMIT_JOINT_COMMIT"],
     "shared_write": ["", "OMIT_CLAIM", "OMIT_GENERATION"],
     "revocation": [

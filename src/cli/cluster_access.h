@@ -33,7 +33,7 @@ struct NodeStatus {
   std::optional<NodeId> coordinator_id;
   std::map<NodeId, std::string> worker_addresses;
   std::uint32_t epoch = 0;
-  std::optional<std::uint32_t> file_epoch;  // Of its cluster.toml. Only in the phase `joint`.
+  std::optional<std::uint32_t> file_epoch;  // Of its files. Only in the phase `joint`.
 };
 
 // Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.

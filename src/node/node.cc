@@ -17,6 +17,7 @@
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
 #include "node/descriptor_budget.h"
+#include "node/epoch_marker.h"
 #include "node/process.h"
 #include "storage/posix_file_system.h"
 #include "storage/sqlite_record_store.h"
@@ -95,6 +96,22 @@ StoreNote create_resize_note(const ClusterConfig& config) {
           "/"};
 }
 
+std::uint32_t read_min_ready_epoch(const NodeOptions& options) {
+  if (options.config_file.empty() || options.worker_address) return 0;
+  const ClusterConfig& config = options.config;
+  const std::filesystem::path directory = absolute(options.config_file).parent_path();
+  const std::uint32_t epoch = read_marker_epoch(directory, config.cluster_id);
+  if (config.epoch < epoch) {
+    spdlog::warn(
+        "{} has epoch {}, and predates the resize of the marker {}, so this node is unready until "
+        "a store or a peer shows that resize; install the newest cluster.toml. Remove the markers "
+        "only if no node of a later epoch can run again",
+        options.config_file.string(), config.epoch,
+        (directory / format_epoch_marker_name(config.cluster_id, epoch)).string());
+  }
+  return epoch;
+}
+
 }  // namespace
 
 Node::Node(boost::asio::io_context& io_context, NodeOptions options)
@@ -124,6 +141,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
         "false`; use the current file, or create a new cluster with `neroli cluster init`");
     environment_.may_bootstrap = false;
   }
+  environment_.min_ready_epoch = read_min_ready_epoch(options_);
   environment_.on_removal = [this] {
     is_removed_ = true;
     io_context_.stop();

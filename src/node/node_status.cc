@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "jobs/awaited_nodes.h"
 #include "net/frame.h"
+#include "node/epoch_marker.h"
 #include "node/process.h"
 
 namespace neroli {
@@ -30,11 +31,14 @@ const char* find_health_fault(const Node& node, const HttpServer& http_server) {
                                              : "this node has not caught up or reaches no majority";
 }
 
-// Returns the epoch of the cluster.toml that the next start would read, or 0 if that is invalid.
+// Returns the lower epoch of the cluster.toml and the marker that the next start would read, or 0 if
+// that file is invalid.
 std::uint32_t read_file_epoch(const NodeOptions& options) {
   try {
     const ClusterConfig config = load_cluster_config(options.config_file);
-    return config.cluster_id == options.config.cluster_id ? config.epoch : 0;
+    if (config.cluster_id != options.config.cluster_id) return 0;
+    return std::min(config.epoch, read_marker_epoch(absolute(options.config_file).parent_path(),
+                                                    config.cluster_id));
   } catch (const InputError&) {
     return 0;
   }

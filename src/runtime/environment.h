@@ -126,6 +126,7 @@ struct Environment {
   std::shared_ptr<const Configuration> configuration;
   std::shared_ptr<const Roster> roster;
   bool may_bootstrap = true;             // False if the cluster is known to have started.
+  std::uint32_t min_ready_epoch = 0;     // This node is ready in no earlier configuration.
   bool has_only_loopback_links = false;  // All nodes are on this machine.
   std::string worker_address;            // Empty on a node.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.

@@ -35,8 +35,9 @@ class ServiceResizeTest(ResizeCase):
             "resize", "--hosts", self.hosts, "--no-launch", expected_status=expected_status
         )
 
-    def install_file(self, node_id):
-        shutil.copy(self.config, self.directory / f"etc-{node_id}")
+    def install_files(self, node_id):
+        for path in (self.config, *self.config.parent.glob("resize-*")):
+            shutil.copy(path, self.directory / f"etc-{node_id}")
 
     def wait_for_healthy_count(self, count):
         wait_until(
@@ -56,7 +57,7 @@ class ServiceResizeTest(ResizeCase):
         self.wait_for_healthy_count(5)
         self.assertIn("install", self.resize_cluster(expected_status=3).stderr)
         for node_id in (1, 2):
-            self.install_file(node_id)
+            self.install_files(node_id)
         self.resize_cluster(expected_status=0)
         self.assertEqual([service.wait() for service in services[:2]], [2, 2])
         self.assertTrue((self.directory / "data/4/jobs.db").exists())
@@ -76,25 +77,40 @@ class ServiceResizeTest(ResizeCase):
         self.wait_for_healthy_count(3)
         self.run_json("solve", PARKING, "--config", self.config)
         services[2].kill()  # Neither its store nor its file learns of the resize.
+        services[2].wait()
+        old_store = shutil.copytree(self.directory / "data/2", self.directory / "old-store")
+        first_config_text = self.config.read_text()
         self.hosts.write_text(HOSTS[3])
         self.resize_cluster(expected_status=3)
         new_service = self.start_service(3)
         self.wait_for_healthy_count(3)
         self.resize_cluster(expected_status=3)
-        self.install_file(0)
+        self.install_files(0)
+        shutil.copy(self.config, self.directory / "etc-1")  # Without the epoch marker.
         message = self.resize_cluster(expected_status=3).stderr
-        self.assertIn("as the file of node 1 on 10.9.0.2, node 2 on 10.9.0.3", message)
+        self.assertIn("directory of node 1 on 10.9.0.2, node 2 on 10.9.0.3", message)
         self.run_json("solve", PARKING, "--config", self.config)
-        self.install_file(1)
+        self.install_files(1)
         self.resize_cluster(expected_status=0)
         self.assertEqual([service.wait() for service in services[:2]], [2, 2])
 
         new_service.kill()
         for node_id in (0, 1):
             shutil.rmtree(self.directory / f"data/{node_id}")
+        services = [self.start_service(node_id) for node_id in range(3)]
+        stale_options = ("--config", "etc-2/cluster.toml", "--timeout", 5)
+        self.run_neroli("solve", PARKING, *stale_options, expected_status=3)
+
+        # With the first file and a store from before the resize, only the markers differ from a
+        # restore.
+        for node_id, service in enumerate(services):
+            service.kill()
+            service.wait()
+            self.write_file(f"etc-{node_id}/cluster.toml", first_config_text)
+            shutil.rmtree(self.directory / f"data/{node_id}", ignore_errors=True)
+        old_store.rename(self.directory / "data/2")
         for node_id in range(3):
             self.start_service(node_id)
-        stale_options = ("--config", "etc-2/cluster.toml", "--timeout", 5)
         self.run_neroli("solve", PARKING, *stale_options, expected_status=3)
 
     def test_own_certificate_must_name_the_new_hosts(self):

@@ -233,6 +233,7 @@ class SshResizeTest(ResizeCase, SshCase):
         self.assertEqual(len(find_processes(self.remote_directory)), 3)
         old_file = self.remote_directory / "127.0.0.2" / "cluster.toml"
         self.assertIn("may_bootstrap = false", old_file.read_text())
+        self.assertEqual(len(list(old_file.parent.glob("resize-*"))), 1)
         self.assertTrue((old_file.parent / "node-2" / "removed").exists())
         self.run_cluster("restart", "--id", 6)
         self.assert_healthy_nodes([3, 4, 6])

@@ -230,6 +230,46 @@ TEST_F(ResizeTest, RemovedNodesFormNoSecondCluster) {
   }
 }
 
+// Every old node has the file of its first start again. Node 2 has missed the marker.
+TEST_F(ResizeTest, EpochMarkersKeepEmptyAndRestoredStoresFromFormingASecondCluster) {
+  for (const bool has_markers : {false, true}) {
+    for (const NodeId wiped_count : {0, 1, 2, 3}) {
+      SCOPED_TRACE(testing::Message()
+                   << "has_markers=" << has_markers << " wiped_count=" << wiped_count);
+      start_cluster(3, 3);
+      cluster_->solve_job(0, "puzzle");
+      const std::vector old_stores = {cluster_->get_store(0), cluster_->get_store(1),
+                                      cluster_->get_store(2)};
+      ASSERT_TRUE(resize_cluster({3, 4, 5}));
+      crash_nodes(list_id_range(0, 6));
+      cluster_->may_bootstrap = true;
+      if (has_markers) cluster_->marker_epochs = {{0, 2}, {1, 2}};
+      for (const NodeId node : {0, 1, 2}) {
+        cluster_->get_store(node) = old_stores[node];
+        node < wiped_count ? cluster_->wipe_node(node) : cluster_->simulator.start_node(node);
+      }
+      cluster_->simulator.run_for(30s);
+      for (const NodeId node : {0, 1, 2}) {
+        EXPECT_EQ(cluster_->get_service(node).is_healthy(), !has_markers);
+        EXPECT_EQ(get_error(cluster_->submit_jobs(node, {{"", "second", "", {}}})),
+                  has_markers ? std::optional(ServiceErrorCode::kUnavailable) : std::nullopt);
+      }
+    }
+  }
+}
+
+TEST_F(ResizeTest, NodesWithEpochMarkersAndStaleFilesLearnTheResizeFromAStoreOrAPeer) {
+  start_cluster(3, 0);
+  const Job job = cluster_->solve_job(0, "puzzle");
+  ASSERT_TRUE(resize_cluster({0, 1}));
+  crash_nodes({0, 1, 2});
+  cluster_->marker_epochs = {{0, 2}, {1, 2}};
+  cluster_->simulator.start_node(0);
+  cluster_->wipe_node(1);
+  cluster_->wait_until_healthy();
+  EXPECT_TRUE(get_value(cluster_->get_job(1, job.id)).outcome);
+}
+
 TEST_F(ResizeTest, NodeThatMissesItsRemovalAcceptsNothingAndEnds) {
   start_cluster(5, 0);
   cluster_->simulator.get_network().partition_nodes({4});

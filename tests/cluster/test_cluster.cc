@@ -54,6 +54,7 @@ TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed, std::size_t
 
 std::shared_ptr<JobService> TestCluster::start_service(Environment& environment) {
   environment.may_bootstrap = may_bootstrap;
+  environment.min_ready_epoch = marker_epochs[environment.node_id];
   auto& executor = record_executors_[environment.node_id];
   executor = std::make_unique<simulation::SuspendableExecutor>(*environment.record_executor);
   environment.record_executor = executor.get();

@@ -150,6 +150,7 @@ class TestCluster {
  public:
   std::set<NodeId> opening_node_ids;    // These report that they still open their store.
   bool may_bootstrap = true;            // For the processes that start from now on.
+  std::map<NodeId, std::uint32_t> marker_epochs;  // Likewise.
   std::vector<StartedSearch> searches;  // Of all nodes, in the order of their starts.
   simulation::Simulator simulator;      // Last, because its nodes use the other members.
 };

@@ -17,6 +17,8 @@
 #include "cli/launch/target_nodes.h"
 #include "cli/terminal.h"
 #include "node/cluster_directory.h"
+#include "node/epoch_marker.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 namespace {
@@ -119,7 +121,7 @@ class ResizeCommand {
     if (phase == ResizePhase::kJoint ||
         (phase == ResizePhase::kJoining && has_target(target_nodes)))
       start_joining_nodes();
-    if (phase == ResizePhase::kJoint) distribute_joint_file();
+    if (phase == ResizePhase::kJoint) distribute_joint_files();
     const Clock::time_point deadline = Clock::now() + kPhaseTimeout;
     std::random_device random;
     while (true) {
@@ -244,11 +246,13 @@ class ResizeCommand {
                                                options_.directory));
   }
 
-  // Returns once a majority of the old nodes has this epoch's cluster.toml, or the epoch has risen.
-  // Every later start of an old majority then needs the new nodes too, whatever its stores hold.
-  // With earlier files, empty or old stores would look like a first start or a restore.
-  void distribute_joint_file() {
+  // Returns once a majority of the old nodes has this epoch's cluster.toml and marker, or the epoch
+  // has risen. Every later start of an old majority then needs the new nodes too, whatever its
+  // stores hold. Otherwise empty or old stores would look like a first start or a restore.
+  void distribute_joint_files() {
     const std::uint32_t epoch = get_config().epoch;
+    const std::string marker_name = format_epoch_marker_name(get_config().cluster_id, epoch);
+    write_file_durably(cluster_.directory / marker_name, "", 0644);
     const auto old_ids = create_configuration(get_config())->list_ids_except(NodeChange::kJoins);
     if (cluster_.settings.uses_ssh && !options_.skips_launch) {
       for (const LaunchFailure& failure : create_launcher(cluster_)->reload_nodes(old_ids))
@@ -266,9 +270,10 @@ class ResizeCommand {
       if (is_majority(current_ids, old_ids)) return;
       if (has_stale_file || Clock::now() > deadline) {
         throw client::UnavailableError(fmt::format(
-            "install {} as the file of {}, without a restart. A majority of the old nodes must "
-            "have it, so that they can never start a second cluster",
+            "install {} and {} in the configuration directory of {}, without a restart. A majority "
+            "of the old nodes must have both, so that they can never start a second cluster",
             (std::filesystem::path(options_.directory) / kClusterConfigFileName).string(),
+            (std::filesystem::path(options_.directory) / marker_name).string(),
             format_nodes(get_config(), pending_ids)));
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(kMaxStepDelayMilliseconds));

@@ -18,6 +18,7 @@
 #include "cli/process.h"
 #include "node/api_tokens.h"
 #include "node/data_directory.h"
+#include "node/epoch_marker.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
@@ -219,6 +220,8 @@ class SshLauncher final : public NodeLauncher {
     add_file(program.parent_path(), program.filename(), "neroli");
     const ClusterConfig& config = cluster_.config;
     std::set<std::filesystem::path> names = {kClusterConfigFileName};
+    if (const std::uint32_t epoch = read_marker_epoch(cluster_.directory, config.cluster_id))
+      names.insert(format_epoch_marker_name(config.cluster_id, epoch));
     for (const std::filesystem::path& path :
          {config.secret_file, config.token_file, get_client_tokens_path(config),
           config.http_certificate_file, config.http_key_file, config.http_ca_file}) {

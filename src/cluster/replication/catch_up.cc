@@ -196,6 +196,7 @@ CatchUpAction CatchUp::choose_action(CatchUpEvidence evidence, const ReplicaSumm
                                      bool is_merge_complete) const {
   const NodeId self = context_.environment.node_id;
   CatchUpAction action = CatchUpAction::kRetry;
+  if (attempt_->configuration->get_epoch() < context_.environment.min_ready_epoch) return action;
   for (const std::vector<NodeId>& voter_ids : attempt_->configuration->get_voter_sets()) {
     ReplicaSummaries voters = sources;
     std::erase_if(voters, [&](const auto& source) {
