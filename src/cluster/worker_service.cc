@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/probe.h"
 #include "cluster/job_deletion.h"
 #include "cluster/scheduling/driver_handover.h"
 
@@ -22,7 +23,9 @@ class WorkerService final : public MemberService, private MemberHost {
       : environment_(environment),
         gatherer_(create_gatherer(environment)),
         membership_(environment, *gatherer_, metrics_,
-                    {.is_ready = [] { return false; }, .on_view_updated = [] {}}),
+                    {.is_ready = [] { return false; },
+                     .on_view_updated = [] {},
+                     .prepare_join = std::bind_front(&WorkerService::prepare_join, this)}),
         members_(create_members(environment, *gatherer_, *this)) {
     gatherer_->set_handler(
         GatherService::kErasure,
@@ -40,14 +43,52 @@ class WorkerService final : public MemberService, private MemberHost {
   }
 
  private:
-  void erase_jobs(const std::vector<Record>& tombstones,
-                  const std::function<void(std::string)>& reply) {
+  // No deletion reaches an unlisted worker, so it joins only without files of deleted jobs. One that
+  // cannot list its files joins, and each later deletion then names it.
+  void prepare_join(NodeId node, std::function<void()> send_request) {
+    if (std::exchange(is_listing_files_, true)) return;
+    members_->remove_deleted_jobs(
+        [this, node, send_request = std::move(send_request)](const auto& job_ids) {
+          is_listing_files_ = false;
+          if (!job_ids || job_ids->empty()) return send_request();
+          query_deleted_jobs(node, *job_ids, send_request);
+        });
+  }
+
+  // Calls `on_none_deleted` if `node` has no tombstone of `job_ids`, and otherwise starts to erase.
+  void query_deleted_jobs(NodeId node, const std::set<std::string>& job_ids,
+                          const std::function<void()>& on_none_deleted) {
+    wire::SchedulerRequest request;
+    request.mutable_find_deleted_jobs()->mutable_ids()->Add(job_ids.begin(), job_ids.end());
+    gatherer_->gather_replies(
+        {GatherService::kScheduler, {node}, request.SerializeAsString(), kEndedJobQueryTimeout},
+        [this, on_none_deleted](const GatherReplies& replies) {
+          if (replies.empty()) return;
+          const auto deleted = parse_message<wire::JobIds>(replies.begin()->second.payload);
+          if (deleted.ids().empty()) return on_none_deleted();
+          record_probe("deletion_found_by_returning_worker");
+          std::vector<JobId> ids;
+          for (const std::string& id : deleted.ids())
+            ids.push_back(parse_job_id(id).value_or(JobId{}));
+          record_deletions(ids);
+          members_->remove_deleted_jobs([](const auto& /*job_ids*/) {});
+        });
+  }
+
+  void record_deletions(const std::vector<JobId>& ids) {
     const TimePoint now = environment_.clock->get_time();
     std::erase_if(deletion_times_,
                   [now](const auto& entry) { return now - entry.second > kEndedJobLifetime; });
-    for (const Record& tombstone : tombstones) deletion_times_[tombstone->id] = now;
+    for (const JobId& id : ids) deletion_times_[id] = now;
     deletion_timer_ =
         environment_.clock->start_timer(kEndedJobLifetime, [this] { deletion_times_.clear(); });
+  }
+
+  void erase_jobs(const std::vector<Record>& tombstones,
+                  const std::function<void(std::string)>& reply) {
+    std::vector<JobId> ids(tombstones.size());
+    std::ranges::transform(tombstones, ids.begin(), &StoredRecord::id);
+    record_deletions(ids);
     wire::ErasureReply message;
     message.set_has_succeeded(true);
     answer_erasure_request(*members_, std::move(message), reply);
@@ -119,6 +160,7 @@ class WorkerService final : public MemberService, private MemberHost {
   std::unique_ptr<Timer> query_timer_;
   std::map<JobId, TimePoint> deletion_times_;
   std::unique_ptr<Timer> deletion_timer_;
+  bool is_listing_files_ = false;
   std::shared_ptr<AdmissionQueue> admission_ = std::make_shared<AdmissionQueue>(environment_);
   std::unique_ptr<MemberService> members_;
 };

@@ -349,7 +349,8 @@ void Membership::request_join(std::size_t attempt_count) {
   wire::MembershipRequest request;
   encode_worker({environment_.node_id, environment_.worker_address}, *request.mutable_join());
   const std::vector<NodeId>& node_ids = environment_.configuration->get_node_ids();
-  notify_node(node_ids[environment_.generate_random() % node_ids.size()], request);
+  const NodeId node = node_ids[environment_.generate_random() % node_ids.size()];
+  listener_.prepare_join(node, [this, node, request] { notify_node(node, request); });
   election_timer_ = environment_.clock->start_timer(
       kJoinInterval, [this, attempt_count] { request_join(attempt_count + 1); });
 }

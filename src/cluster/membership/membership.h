@@ -29,6 +29,9 @@ class Membership {
     // Runs after a change of the view or the coordinator, and at every heartbeat.
     std::function<void()> on_view_updated;
     std::function<bool()> is_opening_store = nullptr;  // Null means false.
+    // Only on a worker. It runs before each request to `node` to be listed, and calls
+    // `send_request` unless the worker must stay unlisted.
+    std::function<void(NodeId node, std::function<void()> send_request)> prepare_join = nullptr;
   };
 
   Membership(Environment& environment, Gatherer& gatherer, JobMetrics& metrics, Listener listener);

@@ -502,12 +502,18 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
   const auto request = parse_message<wire::SchedulerRequest>(payload);
   if (request.has_share_requests()) share_server_.handle_requests(origin, request.share_requests());
   if (request.has_shares()) share_client_.handle_shares(request.shares());
-  if (request.has_find_ended_jobs()) {
-    wire::JobIds ended;
-    for (const std::string& job_id : request.find_ended_jobs().ids()) {
-      if (is_job_ended(job_id)) ended.add_ids(job_id);
+  const auto reply_with_jobs = [&](const wire::JobIds& job_ids, const auto& predicate) {
+    wire::JobIds selected;
+    for (const std::string& job_id : job_ids.ids()) {
+      if (std::invoke(predicate, this, job_id)) selected.add_ids(job_id);
     }
-    return reply(ended.SerializeAsString());
+    reply(selected.SerializeAsString());
+  };
+  if (request.has_find_ended_jobs())
+    return reply_with_jobs(request.find_ended_jobs(), &Scheduler::is_job_ended);
+  if (request.has_find_deleted_jobs()) {
+    if (!context_.replica.is_ready()) return;
+    return reply_with_jobs(request.find_deleted_jobs(), &Scheduler::is_job_deleted);
   }
   if (request.has_import_check()) {
     wire::ImportCheckReply message;

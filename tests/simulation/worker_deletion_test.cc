@@ -1,0 +1,80 @@
+// A job is deleted while a worker that has its position files is absent.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr NodeId kAbsentWorkerId = 3;
+
+enum class WorkerAbsence : std::uint8_t { kCrash, kPause, kPartition };
+
+class WorkerDeletionTest : public testing::TestWithParam<WorkerAbsence> {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_long_job_scenario(kAbsentWorkerId + 1, /*seed=*/1);
+    scenario.options.worker_count = 1;
+    return scenario;
+  }
+
+  // Returns once the worker is unlisted.
+  void start_absence() {
+    if (GetParam() == WorkerAbsence::kCrash) job_.simulator.crash_node(kAbsentWorkerId);
+    if (GetParam() == WorkerAbsence::kPause) job_.simulator.pause_node(kAbsentWorkerId);
+    if (GetParam() == WorkerAbsence::kPartition) job_.network.partition_nodes({kAbsentWorkerId});
+    ASSERT_TRUE(job_.simulator.run_until([this] { return !is_worker_listed(); }, 20s));
+    ASSERT_TRUE(has_worker_file());
+  }
+
+  // Returns once the worker is listed.
+  void end_absence() {
+    job_.simulator.start_node(kAbsentWorkerId);
+    job_.simulator.resume_node(kAbsentWorkerId);
+    job_.network.heal_links();
+    ASSERT_TRUE(job_.simulator.run_until([this] { return is_worker_listed(); }, 20s));
+  }
+
+  bool is_worker_listed() {
+    return job_.simulator.get_environment(0).roster->find_worker(kAbsentWorkerId) != nullptr;
+  }
+
+  bool has_worker_file() {
+    return std::ranges::any_of(job_.simulator.get_disk(kAbsentWorkerId).take_snapshot(),
+                               [this](const auto& file) { return file.first.starts_with(id_); });
+  }
+
+  RunningJob job_{create_scenario()};
+  std::string id_ = job_.wait_for_depth(0, kFaultDepth).id;
+};
+
+TEST_P(WorkerDeletionTest, WorkerErasesTheFilesBeforeItIsListedAgain) {
+  start_absence();
+  std::optional<ServiceResult<Deletion>> deletion;
+  job_.cluster.get_service(0).delete_jobs({id_}, SIZE_MAX,
+                                          [&](const auto& result) { deletion = result; });
+  ASSERT_TRUE(job_.simulator.run_until([&] { return deletion.has_value(); }, 20s));
+  EXPECT_THAT(std::get<Deletion>(deletion.value()).is_deleted, testing::ElementsAre(true));
+  ASSERT_TRUE(has_worker_file());
+  end_absence();
+  EXPECT_FALSE(has_worker_file());
+  EXPECT_GT(job_.count_probes("deletion_found_by_returning_worker"), 0);
+}
+
+TEST_P(WorkerDeletionTest, WorkerWithFilesOfAnUndeletedJobIsListedAgain) {
+  start_absence();
+  end_absence();
+  EXPECT_TRUE(has_worker_file());
+  job_.verify_result(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Absences, WorkerDeletionTest,
+                         testing::Values(WorkerAbsence::kCrash, WorkerAbsence::kPause,
+                                         WorkerAbsence::kPartition));
+
+}  // namespace
+}  // namespace neroli::simulation
