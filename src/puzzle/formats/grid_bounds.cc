@@ -146,9 +146,9 @@ std::optional<Diagnostic> find_ambiguous_line(const GridReading& reading, bool h
     const OuterLine outer = analyze_outer_line(line, reading.lines);
     if (!outer.can_be_row && outer.has_word && reading.lines.size() > 1)
       return make_ambiguity(line, role, /*can_be_row=*/false);
-    // A title shows where the rows begin, but a caption can still follow them.
+    // A title shows where the rows begin, unless it has a second line. A caption can follow them.
     const bool is_row = !outer.has_only_labels || outer.continues_neighbor ||
-                        (has_title && (is_first || !outer.has_word));
+                        (has_title && !outer.has_unrelated_label && (is_first || !outer.has_word));
     if (outer.can_be_row && !is_confirmed && (!is_row || outer.has_foreign_word))
       return make_ambiguity(line, role, /*can_be_row=*/true);
   }

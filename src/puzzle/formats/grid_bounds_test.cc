@@ -49,7 +49,7 @@ TEST(GridBoundsTest, RequiresTheFormatForAnOuterLineOfOnlyLabels) {
 }
 
 TEST(GridBoundsTest, RequiresTheFormatForAWordAmongSymbols) {
-  for (const char* word : {"Lv-1", "No.1", "End.", "end.", "FIN.", "#123"})
+  for (const char* word : {"Lv-1", "No.1", "End.", "end.", "FIN.", "#123", "V1.0"})
     expect_ambiguous_row(fmt::format("{}\n{}", word, kUpperCaseTray), 1);
   expect_ambiguous_row(std::string("LOT-01\n") + kSquareLot, 1);
   expect_ambiguous_row("# Easy start\n1 2 3\n4 . 6\n7 5 8", 1);
@@ -66,8 +66,8 @@ TEST(GridBoundsTest, ReadsAnOuterLineThatContinuesItsNeighborOrHasASymbol) {
 
 TEST(GridBoundsTest, ReadsAnOuterLineIfTheRowCountIsFixed) {
   const Puzzle expected = parse_puzzle(std::string("tiny\n") + kTray, kLiteral);
-  for (const char* heading : {"4 4", "4", "4x4", "4 × 4", "4X4", "4\n4", "4 4\n7", "Card 7",
-                              "Card 7\n4 4", "4 4\nCard 7", "Card 7\n======"}) {
+  for (const char* heading :
+       {"4 4", "4", "4x4", "4 × 4", "4X4", "4\n4", "4 4\n7", "Card 7\n4 4", "4 4\nCard 7"}) {
     EXPECT_EQ(parse_puzzle(fmt::format("{}\ntiny\n{}", heading, kTray)), expected) << heading;
   }
   EXPECT_EQ(parse_puzzle("+----+\n|tiny|\n|.bb.|\n|.bb.|\n|cc.d|\n+----+"), expected);
@@ -83,6 +83,23 @@ TEST(GridBoundsTest, TakesATitleForNoProofThatAWordBelowTheRowsIsARow) {
               HasSubstr("line 5: \"fast\" can be"));
   EXPECT_THAT(parse_error(std::string("Card 7\nEasy\n") + kUpperCaseTray),
               HasSubstr("line 2: \"Easy\" can be"));
+}
+
+TEST(GridBoundsTest, ReadsALineBelowATitleAsARowOnlyIfItsLabelsBelongToTheGrid) {
+  for (const char* title : {"Card 7", "Card 7\n======"}) {
+    for (const auto& [line, rows] : {std::pair("tiny", kTray),
+                                     {"2027", kTray},
+                                     {"WARM", kUpperCaseTray},
+                                     {"STAR", kUpperCaseTray}}) {
+      const std::string text = fmt::format("{}\n{}\n{}", title, line, rows);
+      EXPECT_THAT(parse_error(text), HasSubstr(fmt::format("\"{}\" can be the title", line)));
+      EXPECT_EQ(parse_puzzle(text, kLiteral).row_count, 4) << text;
+    }
+    for (const char* row : {"aefg", "aaef", "eagf", "xxyy"})
+      EXPECT_EQ(parse_puzzle(fmt::format("{}\n{}\n{}", title, row, kTray)).row_count, 4) << row;
+  }
+  EXPECT_THAT(parse_error(fmt::format("Card 7\n{}\n2027", kTray)),
+              HasSubstr("\"2027\" can be the caption"));
 }
 
 TEST(GridBoundsTest, OmitsAWordThatASizeAFrameOrAMarkerExcludes) {

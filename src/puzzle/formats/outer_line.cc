@@ -56,9 +56,9 @@ bool has_non_ascii_word(std::string_view text) {
   return characters.size() > 1;
 }
 
-// True for text such as "Lv-1", "No. 5" or "#12".
+// True for text such as "Lv-1", "No. 5", "V1.0" or "#12".
 bool is_numbered_name(std::string_view text) {
-  static const std::regex name_pattern(R"((#|[A-Za-z]+[-_.#]? ?)\d+)");
+  static const std::regex name_pattern(R"((#|[A-Za-z]+[-_.#]? ?)\d+(\.\d+)?)");
   return text.size() <= kMaxAnalyzedBytes &&
          std::regex_match(text.begin(), text.end(), name_pattern);
 }
@@ -171,6 +171,20 @@ bool has_row_notation(const RowCells& cells, const ReferenceRows& rows) {
           contains_any(rows.text, text[0] < 'a' ? kUpperCaseLabels : kLowerCaseLabels));
 }
 
+// True if `text` is a number beside rows without digits, or if `words`, its words, have a letter
+// from which no run of consecutive letters of `text` leads to a label of the rows.
+bool has_unrelated_label(std::string_view text, std::string_view words, const ReferenceRows& rows) {
+  if (parse_integer(text)) return !contains_any(rows.text, "0123456789");
+  const auto leads_to_rows = [&](char letter, int step) {
+    for (; !contains_any(rows.text, {&letter, 1}); letter = static_cast<char>(letter + step)) {
+      if (!contains_any(text, {&letter, 1})) return false;
+    }
+    return true;
+  };
+  return std::ranges::any_of(
+      words, [&](char letter) { return !leads_to_rows(letter, -1) && !leads_to_rows(letter, 1); });
+}
+
 // True for a line that is no row even without a word: one outside a frame, or an underline.
 bool is_decoration(const TextLine& line, std::span<const TextLine> lines,
                    const ReferenceRows& rows) {
@@ -235,6 +249,7 @@ OuterLine analyze_outer_line(const TextLine& line, std::span<const TextLine> lin
   return {.can_be_row = can_be_row,
           .has_only_labels = has_only_labels || is_sentence,
           .continues_neighbor = count_continued_cells(cells, rows) > 1,
+          .has_unrelated_label = !is_like_row && has_unrelated_label(text, words, rows),
           .has_word = has_word,
           .can_be_text = can_be_text,
           .has_foreign_word = can_be_text && is_foreign,
