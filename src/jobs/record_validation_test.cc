@@ -76,6 +76,52 @@ TEST(RecordValidationTest, RefusesAnInconsistentResult) {
       "2^63-1");
 }
 
+std::string remove_last_move(const std::string& solution_bytes) {
+  stored::Solution solution;
+  solution.ParseFromString(solution_bytes);
+  solution.mutable_moves()->RemoveLast();
+  return solution.SerializeAsString();
+}
+
+TEST(RecordValidationTest, ReplaysASolutionRecord) {
+  Fields fields = create_complete_fields();
+  fields.set_solved_job_id(fields.id());
+  fields.set_id(encode_job_id(compute_solution_record_id({1})));
+  fields.set_solution_only(true);
+  fields.clear_find_hardest_start();
+  fields.mutable_outcome()->clear_hardest_start();
+  stored::Result& result = *fields.mutable_outcome()->mutable_result();
+  result.clear_reachable_positions();
+  result.clear_goal_positions();
+  result.clear_depth_histogram();
+  const auto validate_fields = [&] {
+    validate_record(*encode_record(fields, RecordState::kComplete));
+  };
+  EXPECT_NO_THROW(validate_fields());
+  result.set_optimal_moves(result.optimal_moves() - 1);
+  EXPECT_THAT(validate_fields, throws_input_error("but optimal_moves is"));
+  result.set_solution(remove_last_move(result.solution()));
+  EXPECT_THAT(validate_fields, throws_input_error("does not end at a goal"));
+}
+
+TEST(RecordValidationTest, ReplaysTheBestKnownSolutionOfAnEndedJob) {
+  const stored::Result result = create_complete_fields().outcome().result();
+  for (const RecordState state : {RecordState::kFailed, RecordState::kCancelled}) {
+    expect_refusal(
+        [&](Fields& fields) {
+          fields.mutable_last_progress()->set_best_known_solution(
+              remove_last_move(result.solution()));
+        },
+        "does not solve the puzzle", state);
+    expect_refusal(
+        [&](Fields& fields) {
+          fields.mutable_last_progress()->set_best_known_solution(result.solution());
+          fields.mutable_last_progress()->set_lower_bound(result.optimal_moves() + 1);
+        },
+        "fewer moves than lower_bound", state);
+  }
+}
+
 TEST(RecordValidationTest, RefusesAnInconsistentHardestStart) {
   const auto get_start = [](Fields& fields) {
     return fields.mutable_outcome()->mutable_hardest_start();
