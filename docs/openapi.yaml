@@ -728,7 +728,7 @@ components:
           schema: {$ref: "#/components/schemas/ErrorReply"}
   schemas:
     UnconfirmedIds:
-      description: The IDs of the machines whose files may still hold the deleted jobs.
+      description: The IDs of the machines whose files may still hold the deleted jobs, without workers that have been absent for over 5 s.
       type: array
       items: {type: integer, format: int64}
     Metric: {type: string, enum: [step, slide, piece, push]}
@@ -1162,7 +1162,7 @@ components:
         phase: {type: string, enum: [stable, joining, joint, leaving]}
         file_epoch:
           type: integer
-          description: Of this node's `cluster.toml` on its disk. Only for an admin, in the phase `joint`.
+          description: The lower one of this node's `cluster.toml` and epoch marker. Only for an admin, in the phase `joint`.
         awaited_node_ids:
           type: array
           description: The absent nodes, while a running majority is not ready.

@@ -58,10 +58,20 @@ Three nodes with one thread each on three cores, durability on, on a machine wit
 Tracking the pages costs writes nothing measurable. Solving the pack twice took 8.9, 8.0 and 7.3 s at 5f97a023, and 8.1, 7.4 and
 7.5 s at 3df2fb67, alternately; the later commit has other changes too.
 
+## A worker that returns
+
+A worker that was killed, stayed away for 8 s and missed a deletion was listed again 0.03 s after its start, with the job's position file.
+It now lists its files before each request to join, and sends the request only if a ready node has no tombstone for them. It was then
+listed after 0.56 s, without the file; with a file of a running job, after 0.08 s as before. A paused worker already erased within the 2 s
+before it asked to join. These are single runs. If that node lacks the tombstone yet, the sweep of ended jobs removes the files seconds later.
+
+Ignoring invitations until the check ends was rejected: a driver would wait for the listed worker, and then exclude it.
+
 ## Left open
 
 - A worker is dropped from the roster after 5 s of silence, so a reply cannot name one that has been absent for longer.
 - A list can omit a job whose tombstone only a minority holds. An exact list would need the erased sort keys.
 - The `proven_solution` of a job that is imported as failed or cancelled is replayed, but not proven again. Every field that could
   support it is as editable as the solution, and a new cluster has no key of the old one. A fix needs a search after the import,
-  with the solution shown as `best_known_solution` until then.
+  with the solution shown as `best_known_solution` until then. Nothing would start that search, and 0.4.1 documents that a restore keeps the
+  solution, so it stays. An imported result's optimum and an imported `lower_bound` are trusted alike. `RecordValidationTest` covers what is checked.

@@ -40,6 +40,7 @@ guarantees. Without the file, one of 200 seeds (131) then loses a job.
 A copy of the first file that is put back defeats any file. For that case, a node that stops after a resize leaves a note in the kernel
 keyring, which forbids a bootstrap in epoch 0 until the host reboots. It does not forbid a start, because a deliberate restore must
 work. What remains is an earlier file together with a store from before the resize, which is a restore, or with a rebooted host.
+[Epoch markers](epoch-markers.md) later closed both.
 
 ## Changed tests
 

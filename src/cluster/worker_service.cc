@@ -43,8 +43,8 @@ class WorkerService final : public MemberService, private MemberHost {
   }
 
  private:
-  // No deletion reaches an unlisted worker, so it joins only without files of deleted jobs. One that
-  // cannot list its files joins, and each later deletion then names it.
+  // No deletion reaches an unlisted worker, so it joins only without files of deleted jobs. One
+  // that cannot list its files joins, and each later deletion then names it.
   void prepare_join(NodeId node, std::function<void()> send_request) {
     if (std::exchange(is_listing_files_, true)) return;
     members_->remove_deleted_jobs(

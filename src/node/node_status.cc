@@ -31,8 +31,8 @@ const char* find_health_fault(const Node& node, const HttpServer& http_server) {
                                              : "this node has not caught up or reaches no majority";
 }
 
-// Returns the lower epoch of the cluster.toml and the marker that the next start would read, or 0 if
-// that file is invalid.
+// Returns the lower epoch of the cluster.toml and the marker that the next start would read, or 0
+// if that file is invalid.
 std::uint32_t read_file_epoch(const NodeOptions& options) {
   try {
     const ClusterConfig config = load_cluster_config(options.config_file);

@@ -148,11 +148,11 @@ class TestCluster {
   std::vector<ScriptedSearch*> search_services_;
 
  public:
-  std::set<NodeId> opening_node_ids;    // These report that they still open their store.
-  bool may_bootstrap = true;            // For the processes that start from now on.
+  std::set<NodeId> opening_node_ids;              // These report that they still open their store.
+  bool may_bootstrap = true;                      // For the processes that start from now on.
   std::map<NodeId, std::uint32_t> marker_epochs;  // Likewise.
-  std::vector<StartedSearch> searches;  // Of all nodes, in the order of their starts.
-  simulation::Simulator simulator;      // Last, because its nodes use the other members.
+  std::vector<StartedSearch> searches;            // Of all nodes, in the order of their starts.
+  simulation::Simulator simulator;                // Last, because its nodes use the other members.
 };
 
 }  // namespace neroli

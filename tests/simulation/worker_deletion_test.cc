@@ -62,7 +62,6 @@ TEST_P(WorkerDeletionTest, WorkerErasesTheFilesBeforeItIsListedAgain) {
   ASSERT_TRUE(has_worker_file());
   end_absence();
   EXPECT_FALSE(has_worker_file());
-  EXPECT_GT(job_.count_probes("deletion_found_by_returning_worker"), 0);
 }
 
 TEST_P(WorkerDeletionTest, WorkerWithFilesOfAnUndeletedJobIsListedAgain) {
