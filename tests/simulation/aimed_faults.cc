@@ -207,7 +207,10 @@ std::string compare_aimed_outcome(const SearchOutcome& outcome, const AimedPuzzl
 }
 
 RepresentationCheck check_aimed_faults(std::uint64_t seed) {
-  const AimedPuzzle& aimed = get_aimed_puzzle(seed);
+  return check_puzzle_with_aimed_faults(get_aimed_puzzle(seed), seed);
+}
+
+RepresentationCheck check_puzzle_with_aimed_faults(const AimedPuzzle& aimed, std::uint64_t seed) {
   const PuzzleResult& result = aimed.solved.result;
   Random random(seed);
   const Scenario scenario = draw_aimed_scenario(random, result);

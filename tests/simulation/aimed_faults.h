@@ -29,5 +29,6 @@ std::string compare_aimed_outcome(const SearchOutcome& outcome, const AimedPuzzl
 // the cut, the lookahead or a replay by a few events, from a depth near the conversion, the first
 // goal or the end. The seed also draws the puzzle, the job's options and the cluster.
 RepresentationCheck check_aimed_faults(std::uint64_t seed);
+RepresentationCheck check_puzzle_with_aimed_faults(const AimedPuzzle& aimed, std::uint64_t seed);
 
 }  // namespace neroli::simulation
