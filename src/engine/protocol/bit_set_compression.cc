@@ -49,7 +49,7 @@ char find_density_class(const char* piece) {
 // Throws CorruptDataError.
 ClassOffsets compute_class_offsets(std::string_view classes) {
   ClassOffsets offsets{};
-  for (const std::size_t density_class : classes) {
+  for (const unsigned char density_class : classes) {
     if (density_class >= kDensityClassCount)
       throw CorruptDataError(fmt::format("a compressed piece has density_class={}", density_class));
     offsets[density_class + 1] += kBitSetPieceSize;
@@ -99,7 +99,7 @@ std::string compress_bit_sets(std::string_view bytes) {
   const ClassOffsets offsets = compute_class_offsets(classes);
   std::string pieces(offsets.back(), 0);
   ClassOffsets next_offsets = offsets;
-  for (const std::size_t density_class : classes) {
+  for (const unsigned char density_class : classes) {
     std::memcpy(&pieces[next_offsets[density_class]], bytes.data(), kBitSetPieceSize);
     next_offsets[density_class] += kBitSetPieceSize;
     bytes.remove_prefix(kBitSetPieceSize);
@@ -132,7 +132,7 @@ std::string decompress_bit_sets(std::string_view frames, std::size_t max_size) {
   ClassOffsets offsets = compute_class_offsets(classes);
   std::string bytes;
   bytes.reserve(size - piece_count);
-  for (const std::size_t density_class : classes) {
+  for (const unsigned char density_class : classes) {
     bytes.append(&content[offsets[density_class]], kBitSetPieceSize);
     offsets[density_class] += kBitSetPieceSize;
   }
