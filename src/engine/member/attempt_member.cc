@@ -1,5 +1,7 @@
 #include "engine/member/attempt_member.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -354,6 +356,7 @@ void AttemptMember::start_single_task_rounds() {
 void AttemptMember::end_round(const wire::RoundSummary& summary) {
   round_end_time_ = environment_.clock->get_time();
   const Duration elapsed = round_end_time_ - round_->start_time;
+  log_round();
   const bool is_whole_step = table_ && table_->get_state().suspension() == wire::SUSPENSION_NONE &&
                              !table_->get_state().has_partial_results() &&
                              !summary.has_unfinished_intervals();
@@ -383,6 +386,22 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
     table_ = std::exchange(replay_, nullptr)->take_resumed_table();
   }
   publish_round_end({}, {});
+}
+
+// bench/profile reads this line.
+void AttemptMember::log_round() const {
+  if (!spdlog::should_log(spdlog::level::debug)) return;
+  const std::shared_ptr<RoundTable> table = get_table();
+  const wire::SearchState& state = table->get_state();
+  constexpr std::chrono::microseconds kUnit(1);
+  spdlog::debug(
+      "job {:.8}: attempt={} round={} replay={:d} depth={} expanded={} round_us={} busy_us={} "
+      "blocked_us={}",
+      job_->job_id, invite_.attempt_id(), state.round(), replay_ != nullptr, state.depth(),
+      get_sum(table->get_report().counters(), kExpandedCounter),
+      (round_end_time_ - round_->start_time) / kUnit,
+      (round_->report_time.value_or(round_end_time_) - round_->start_time) / kUnit,
+      round_->blocked_duration / kUnit);
 }
 
 void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duration elapsed) {

@@ -157,6 +157,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     std::size_t finished_step_task_count = 0;
     std::uint64_t finished_step_load = 0;
     std::optional<TimePoint> report_time;
+    // While full send queues keep tasks from starting.
+    std::optional<TimePoint> block_time;
+    Duration blocked_duration{};
     RoundPlan lookahead_plan;
     std::size_t started_lookahead_count = 0;
   };
@@ -182,6 +185,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void read_step_cache();
   void start_single_task_rounds();
   void end_round(const wire::RoundSummary& summary);
+  void log_round() const;
   void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
   void keep_snapshot();
   void record_aborted_work(const wire::Failure& failure);

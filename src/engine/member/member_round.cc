@@ -168,6 +168,12 @@ void AttemptMember::start_tasks() {
                   send_routed_runs(run.result);
                 });
   }
+  const TimePoint now = environment_.clock->get_time();
+  if (round.block_time) round.blocked_duration += now - *round.block_time;
+  const bool is_blocked = round.started_task_count < round.plan.tasks.size() &&
+                          running_work_count_ < thread_count &&
+                          links_.get_queued_bytes() > node_.memory.queue_bytes;
+  round.block_time = is_blocked ? std::optional(now) : std::nullopt;
 }
 
 void AttemptMember::record_step_task(const StepTask& task, const TaskResult& result) {
