@@ -58,6 +58,7 @@ SearchTuning draw_tuning(Random& random) {
   if (random.draw_boolean(0.5)) tuning.min_repetition_saving = tuning.large_step_key_count = 0;
   if (random.draw_boolean(0.5)) tuning.min_cached_step_time = draw_log_uniform(random, 10us, 10ms);
   tuning.min_direct_frame_size = draw_log_uniform(random, 1, 200);
+  tuning.min_background_frame_size = tuning.min_direct_frame_size;
   tuning.min_deferring_round_duration = draw_log_uniform(random, 10us, 60ms);
   tuning.max_acknowledgement_delay = draw_log_uniform(random, 1ms, 1s);
   tuning.measured_link_count = draw_log_uniform(random, 1, 5);

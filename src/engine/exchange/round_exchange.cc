@@ -11,14 +11,12 @@
 namespace neroli {
 
 RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
-                             const wire::SearchState& state, ExchangeGrid grid, Slot slot,
-                             RoutedRunHandler handle_routed_run)
+                             const wire::SearchState& state, ExchangeGrid grid, Slot slot)
     : links_(links),
       node_(node),
       round_(state.round()),
       grid_(std::move(grid)),
       slot_(slot),
-      handle_routed_run_(std::move(handle_routed_run)),
       direct_(links, node, state, slot, std::bind_front(&RoundExchange::relay_routed_runs, this)),
       marked_slots_(grid_.get_width()),
       sealed_slots_(grid_.get_width()) {
@@ -192,12 +190,11 @@ void RoundExchange::send_report(wire::RoundSummary report) {
 
 void RoundExchange::receive_direct_frame(NodeId sender, const Frame& frame) {
   const Slot sender_slot = direct_.receive_frame(sender, frame);
-  visit_routed_runs(frame.payload, [&](const RoutedRunTrailer& trailer, std::string_view run) {
+  visit_routed_runs(frame.payload, [&](const RoutedRunTrailer& trailer, std::string_view /*run*/) {
     if (trailer.destination != slot_) {
       throw CorruptDataError(fmt::format("round={}: a direct frame of node {} has destination={}",
                                          round_, sender, trailer.destination));
     }
-    unpack_routed_run(trailer, run, handle_routed_run_);
   });
   update_seal(sender_slot);
 }
@@ -229,8 +226,6 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
       relay_routed_runs(destination, {run.data(), run.size() + sizeof(trailer)});
     } else if (trailer.tag == kDirectTotalTag) {
       direct_.receive_total(run);
-    } else {
-      unpack_routed_run(trailer, run, handle_routed_run_);
     }
   });
   auto parsed_summary = parse_engine_message<wire::RoundSummary>(summary);

@@ -30,7 +30,7 @@ class RoundExchange {
  public:
   // `state` must outlive this object.
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
-                ExchangeGrid grid, Slot slot, RoutedRunHandler handle_routed_run);
+                ExchangeGrid grid, Slot slot);
 
   // Without this call, which every member makes first, no member becomes sealed.
   void enable_watermarks();
@@ -44,7 +44,8 @@ class RoundExchange {
   // Adds the delay of this member's links to `report`.
   void send_report(wire::RoundSummary report);
 
-  // Takes a frame with routed runs of this round. Throws CorruptDataError.
+  // Takes a frame with routed runs of this round. The caller stores those for this member. Throws
+  // CorruptDataError.
   void receive_frame(NodeId sender, const Frame& frame);
 
   // Returns credit for received frames, to the stages whose relayed routed runs are leaving.
@@ -91,7 +92,6 @@ class RoundExchange {
   std::uint64_t round_;
   ExchangeGrid grid_;
   Slot slot_;
-  RoutedRunHandler handle_routed_run_;
   std::map<Slot, Peer> peers_;
   std::map<NodeId, Slot> slots_by_node_;
   DirectExchange direct_;

@@ -24,7 +24,7 @@ TEST(RoundExchangeTest, DividesRoutedRunsThatExceedOneMessage) {
     routed_runs.append(kContentSize, 'a');
     append_trailer(routed_runs, RoutedRunTrailer{.size = kContentSize, .destination = 1});
   }
-  RoundExchange exchange(links, node, state, ExchangeGrid({2}, 2), 0, nullptr);
+  RoundExchange exchange(links, node, state, ExchangeGrid({2}, 2), 0);
   exchange.send_routed_runs(1, routed_runs);
   // The first frame has left, and the second waits for credit.
   EXPECT_EQ(links.get_queued_bytes(), routed_runs.size() / 2);

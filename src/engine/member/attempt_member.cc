@@ -222,7 +222,7 @@ void AttemptMember::receive_frame(NodeId sender, Frame frame) {
       pending_join_ = std::make_unique<wire::Join>(parse_engine_message<wire::Join>(frame.payload));
     } else if (has_routed_runs(kind)) {
       activity_time_ = environment_.clock->get_time();
-      unread_frames_.emplace_back(sender, std::move(frame));
+      unread_frames_.add_frame(sender, std::move(frame));
     }
   });
 }

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -10,6 +9,7 @@
 #include <utility>
 
 #include "engine/exchange/attempt_links.h"
+#include "engine/exchange/received_frames.h"
 #include "engine/exchange/round_exchange.h"
 #include "engine/log/copy_receiver.h"
 #include "engine/member/round_log.h"
@@ -213,7 +213,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
                    std::function<void(TaskRun&)> handle_result);
   void remove_failed_input(const RoundTask& task, const wire::Failure& failure);
   void send_routed_runs(TaskResult& result);
-  void receive_routed_run(const RoutedRunTrailer& trailer, std::string_view content);
+  void add_received_run(const ReceivedRun& received);
   void send_report();
   void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();
@@ -243,8 +243,10 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::vector<NodeId> draining_node_ids_;
   EntryList listed_entries_;  // Until the member starts.
   std::unique_ptr<wire::Join> pending_join_;
-  std::uint64_t next_round_ = 0;                        // This member has ended all earlier rounds.
-  std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
+  std::uint64_t next_round_ = 0;  // This member has ended all earlier rounds.
+  ReceivedFrames unread_frames_{*environment_.compute_executor, node_, [this] {
+                                  run_and_advance([] {});
+                                }};  // Of this round or a later one.
   std::uint64_t next_step_ = 0;
   bool is_alone_ = false;  // At its join, or after its last round.
   std::uint64_t lookahead_round_ = 0;

@@ -27,8 +27,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   round.plan = std::move(plan);
   round.log = std::make_unique<RoundLog>(log_, node_.memory, table.get_slot(), round.plan);
   round.exchange =
-      std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
-                                      std::bind_front(&AttemptMember::receive_routed_run, this));
+      std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot());
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();
   round.exchange->set_deferred_acknowledgements(round.plan.keeps_members);
 
@@ -55,6 +54,7 @@ void AttemptMember::hand_over_entries() {
 void AttemptMember::advance_round() {
   if (must_release_tables_) unpin_representations();
   read_frames();
+  if (phase_ == Phase::kFailed) return;
   free_input();
   if (table_ && table_->get_state().round() >= first_interrupted_round_ &&
       !round_->is_interrupted->exchange(true))
@@ -70,13 +70,12 @@ void AttemptMember::advance_round() {
 }
 
 void AttemptMember::read_frames() {
-  const std::uint64_t round = get_table()->get_state().round();
-  for (auto& [sender, frame] : std::exchange(unread_frames_, {})) {
-    if (frame.trailer.round > round) {
-      unread_frames_.emplace_back(sender, std::move(frame));
-    } else {
-      round_->exchange->receive_frame(sender, frame);
-    }
+  const std::shared_ptr<RoundTable> table = get_table();
+  for (const ReceivedFrame& received : unread_frames_.take_frames(
+           table->get_state().round(), table->get_slot(), context_->run_bytes)) {
+    if (received.failure) return fail_attempt(*received.failure);
+    round_->exchange->receive_frame(received.sender, received.frame);
+    for (const ReceivedRun& run : received.runs) add_received_run(run);
   }
 }
 
@@ -313,15 +312,15 @@ void AttemptMember::send_routed_runs(TaskResult& result) {
   }
 }
 
-void AttemptMember::receive_routed_run(const RoutedRunTrailer& trailer, std::string_view content) {
+void AttemptMember::add_received_run(const ReceivedRun& received) {
+  const RoutedRunTrailer& trailer = received.trailer;
   if (trailer.role == kHeaderRole) {
     round_->log->get_received_copy(trailer.tag).header =
-        parse_engine_message<wire::EntryHeader>(content);
+        parse_engine_message<wire::EntryHeader>(received.header);
     return;
   }
-  const std::size_t size = content.size();
-  const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(
-      parse_run(content), context_->run_bytes, get_run_kind(kRunRoles[trailer.role], trailer.tag));
+  const std::shared_ptr<StoredRun>& stored = received.run;
+  const std::size_t size = stored->get_byte_count();
   if (trailer.tag >= kFirstCopyTag) {
     round_->log->get_received_copy(trailer.tag).content.runs[trailer.role].push_back(stored);
   } else {

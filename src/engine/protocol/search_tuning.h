@@ -55,6 +55,8 @@ struct SearchTuning {
   std::size_t max_mesh_size = 32;
   // A round's routed runs for one member bypass the grid from this size on.
   std::size_t min_direct_frame_size = std::size_t{32} << 10;
+  // A member with several threads decodes a frame on one of them from this size on.
+  std::size_t min_background_frame_size = std::size_t{32} << 10;
   // A frame is sent when it reaches this size, or at the end of the depth.
   std::size_t max_frame_size = std::size_t{512} << 10;
 

@@ -11,6 +11,7 @@
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/resources/run_kind.h"
 #include "engine/round/step_runner.h"
 #include "search/keys/key_array.h"
 

@@ -167,12 +167,6 @@ using RoundTask =
                  CompactionTask, MigrationTask, RetentionTask, SelectionTask, TransferTask,
                  TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
 
-// Returns the kind of a run that a task has written or a member has received.
-inline RunKind get_run_kind(RunRole role, RoutedRunTag tag) {
-  if (role != kCandidateRole) return RunKind::kDepth;
-  return tag == kNextRoundTag ? RunKind::kScattered : RunKind::kCompacted;
-}
-
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);
 
