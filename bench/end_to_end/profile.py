@@ -15,9 +15,10 @@ from end_to_end.latency import get_percentile
 ROUND_PATTERN = re.compile(
     r"\[(?P<time>[^]]+)\] .* job (?P<job>\w+): attempt=(?P<attempt>\w+) round=(?P<round>\d+) "
     r"replay=(?P<replay>\d) depth=(?P<depth>\d+) expanded=(?P<expanded>\d+) "
-    r"round_us=(?P<round_us>\d+) busy_us=(?P<busy_us>\d+) blocked_us=(?P<blocked_us>\d+)"
+    r"round_us=(?P<round_us>\d+) busy_us=(?P<busy_us>\d+) blocked_us=(?P<blocked_us>\d+) "
+    r"sent_us=(?P<sent_us>\d+)"
 )
-WAIT_COLUMNS = ("idle: send queue", "idle: own tasks", "idle: others")
+WAIT_COLUMNS = ("idle: sending", "idle: own tasks", "idle: others")
 SHARE_COLUMNS = (*CATEGORIES[:-1], *WAIT_COLUMNS)
 
 
@@ -29,6 +30,7 @@ class MemberRound:
     expanded_count: int
     start_time: float
     report_time: float  # When the member had finished its tasks.
+    finish_time: float  # When it had also sent their output.
     end_time: float
     blocked_seconds: float
 
@@ -51,6 +53,7 @@ def load_rounds(directories: list[Path], job_id: str) -> list[list[MemberRound]]
                     int(match["expanded"]),
                     start_time,
                     start_time + int(match["busy_us"]) / 1e6,
+                    start_time + max(int(match["busy_us"]), int(match["sent_us"])) / 1e6,
                     end_time,
                     int(match["blocked_us"]) / 1e6,
                 )
@@ -61,18 +64,22 @@ def load_rounds(directories: list[Path], job_id: str) -> list[list[MemberRound]]
 def divide_time(member: MemberRound, start_time: float, end_time: float) -> Shares:
     """Returns seconds by SHARE_COLUMNS."""
     shares = member.samples.divide_interval(start_time, end_time)
-    own_start_time = min(max(member.start_time, start_time), end_time)
-    own_end_time = max(min(member.report_time, end_time), own_start_time)
-    own_idle = member.samples.divide_interval(own_start_time, own_end_time)["idle"]
-    blocked = min(own_idle, member.blocked_seconds)
-    waits = (blocked, own_idle - blocked, shares.pop("idle") - own_idle)
+    own_times = [
+        min(max(unix_time, start_time), end_time)
+        for unix_time in (member.start_time, member.report_time, member.finish_time)
+    ]
+    task_idle, send_idle = (
+        member.samples.divide_interval(*pair)["idle"] for pair in itertools.pairwise(own_times)
+    )
+    blocked = min(task_idle, member.blocked_seconds)
+    waits = (send_idle + blocked, task_idle - blocked, shares.pop("idle") - task_idle - send_idle)
     return shares | dict(zip(WAIT_COLUMNS, waits, strict=True))
 
 
 def explain_last_member(members: list[MemberRound], start_time: float) -> str:
-    """Returns what the last member had most in excess of the mean one, until their reports."""
-    members = sorted(members, key=lambda member: member.report_time)
-    shares = [divide_time(member, start_time, member.report_time) for member in members]
+    """Returns what the last member had most in excess of the mean one, until each had finished."""
+    members = sorted(members, key=lambda member: member.finish_time)
+    shares = [divide_time(member, start_time, member.finish_time) for member in members]
     means = {name: statistics.mean(share[name] for share in shares) for name in SHARE_COLUMNS}
     excess = {name: shares[-1][name] - means[name] for name in SHARE_COLUMNS}
     mean_count = statistics.mean(member.expanded_count for member in members)
@@ -88,8 +95,8 @@ def format_phase(name: str, rounds: list[list[MemberRound]], start_time: float) 
     shares: Shares = collections.defaultdict(float)
     causes: Shares = collections.defaultdict(float)
     for members in rounds:
-        report_times = sorted(max(member.report_time, start_time) for member in members)
-        half, most, last = (get_percentile(report_times, rank) for rank in (50, 90, 100))
+        finish_times = sorted(max(member.finish_time, start_time) for member in members)
+        half, most, last = (get_percentile(finish_times, rank) for rank in (50, 90, 100))
         end_time = statistics.median(member.end_time for member in members)
         for index, unix_time in enumerate((half, most, last, end_time)):
             times[index] += unix_time - start_time
@@ -115,7 +122,8 @@ def print_report(rounds: list[list[MemberRound]], phase_depth_count: int) -> Non
     rows = [headings, ["---"] * len(headings)]
     start_time = first_time = min(member.start_time for member in rounds[0])
     for index, group in itertools.groupby(
-        rounds, lambda members: None if members[0].is_replay else members[0].depth // phase_depth_count
+        rounds,
+        lambda members: None if members[0].is_replay else members[0].depth // phase_depth_count,
     ):
         phase = list(group)
         name = "replay" if index is None else f"{phase[0][0].depth}–{phase[-1][0].depth}"

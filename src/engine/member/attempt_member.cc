@@ -396,12 +396,13 @@ void AttemptMember::log_round() const {
   constexpr std::chrono::microseconds kUnit(1);
   spdlog::debug(
       "job {:.8}: attempt={} round={} replay={:d} depth={} expanded={} round_us={} busy_us={} "
-      "blocked_us={}",
+      "blocked_us={} sent_us={}",
       job_->job_id, invite_.attempt_id(), state.round(), replay_ != nullptr, state.depth(),
       get_sum(table->get_report().counters(), kExpandedCounter),
       (round_end_time_ - round_->start_time) / kUnit,
       (round_->report_time.value_or(round_end_time_) - round_->start_time) / kUnit,
-      round_->blocked_duration / kUnit);
+      round_->blocked_duration / kUnit,
+      (std::max(round_->send_time, round_->start_time) - round_->start_time) / kUnit);
 }
 
 void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duration elapsed) {

@@ -160,6 +160,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     // While full send queues keep tasks from starting.
     std::optional<TimePoint> block_time;
     Duration blocked_duration{};
+    TimePoint send_time;  // When a frame last waited for credit.
     RoundPlan lookahead_plan;
     std::size_t started_lookahead_count = 0;
   };

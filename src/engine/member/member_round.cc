@@ -64,6 +64,7 @@ void AttemptMember::advance_round() {
   if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
     send_report();
   const std::optional<wire::RoundSummary> summary = round_->exchange->advance_stages();
+  if (links_.has_queued_frames()) round_->send_time = environment_.clock->get_time();
   if (unspilled_bytes_ > node_.memory.queue_bytes) return;
   round_->exchange->grant_credits();
   summary ? end_round(*summary) : start_lookahead_tasks();
