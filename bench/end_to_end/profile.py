@@ -21,6 +21,8 @@ ROUND_PATTERN = re.compile(
 WAIT_COLUMNS = ("idle: sending", "idle: own tasks", "idle: others")
 SHARE_COLUMNS = (*CATEGORIES[:-1], *WAIT_COLUMNS)
 
+PositionCosts = dict[CpuSamples, float]
+
 
 @dataclass(frozen=True)
 class MemberRound:
@@ -76,20 +78,38 @@ def divide_time(member: MemberRound, start_time: float, end_time: float) -> Shar
     return shares | dict(zip(WAIT_COLUMNS, waits, strict=True))
 
 
-def explain_last_member(members: list[MemberRound], start_time: float) -> str:
+def measure_position_costs(rounds: list[list[MemberRound]]) -> PositionCosts:
+    """Returns each machine's seconds of compute per position, over all rounds."""
+    counts: collections.Counter[CpuSamples] = collections.Counter()
+    for member in itertools.chain.from_iterable(rounds):
+        counts[member.samples] += member.expanded_count
+    interval = rounds[0][0].start_time, rounds[-1][0].end_time
+    return {
+        samples: samples.divide_interval(*interval)["compute"] / max(count, 1)
+        for samples, count in counts.items()
+    }
+
+
+def explain_last_member(members: list[MemberRound], start_time: float, costs: PositionCosts) -> str:
     """Returns what the last member had most in excess of the mean one, until each had finished."""
     members = sorted(members, key=lambda member: member.finish_time)
     shares = [divide_time(member, start_time, member.finish_time) for member in members]
     means = {name: statistics.mean(share[name] for share in shares) for name in SHARE_COLUMNS}
     excess = {name: shares[-1][name] - means[name] for name in SHARE_COLUMNS}
     mean_count = statistics.mean(member.expanded_count for member in members)
-    work_ratio = members[-1].expanded_count / mean_count if mean_count else 1
-    excess["more positions"] = means["compute"] * (work_ratio - 1)
-    excess["slower compute"] = excess.pop("compute") - excess["more positions"]
+    median_cost = statistics.median(costs.values())
+    last = members[-1]
+    more_work = median_cost * (last.expanded_count - mean_count)
+    more_cost = (costs[last.samples] - median_cost) * last.expanded_count
+    # The others have run a part of this step while they waited for the end of the previous one.
+    excess["less lookahead"] = excess.pop("compute") - more_work - more_cost
+    excess |= {"more positions": more_work, "slower per position": more_cost}
     return max(excess, key=excess.__getitem__)
 
 
-def format_phase(name: str, rounds: list[list[MemberRound]], start_time: float) -> list[str]:
+def format_phase(
+    name: str, rounds: list[list[MemberRound]], start_time: float, costs: PositionCosts
+) -> list[str]:
     """Returns the cells of consecutive rounds. Each time is a sum over them."""
     times = [0.0] * 4
     shares: Shares = collections.defaultdict(float)
@@ -103,7 +123,7 @@ def format_phase(name: str, rounds: list[list[MemberRound]], start_time: float) 
         for member in members:
             for column, seconds in divide_time(member, start_time, most).items():
                 shares[column] += seconds / len(members)
-        causes[explain_last_member(members, start_time)] += last - most
+        causes[explain_last_member(members, start_time, costs)] += last - most
         start_time = end_time
     main_causes = sorted(causes, key=causes.__getitem__, reverse=True)[:3]
     return [
@@ -120,6 +140,7 @@ def print_report(rounds: list[list[MemberRound]], phase_depth_count: int) -> Non
     headings = ["depths", "billions", "members", "half, s", "90%, s", "last, s", "end, s"]
     headings += [*SHARE_COLUMNS, "tail by its cause, s"]
     rows = [headings, ["---"] * len(headings)]
+    costs = measure_position_costs(rounds)
     start_time = first_time = min(member.start_time for member in rounds[0])
     for index, group in itertools.groupby(
         rounds,
@@ -127,9 +148,9 @@ def print_report(rounds: list[list[MemberRound]], phase_depth_count: int) -> Non
     ):
         phase = list(group)
         name = "replay" if index is None else f"{phase[0][0].depth}–{phase[-1][0].depth}"
-        rows.append(format_phase(name, phase, start_time))
+        rows.append(format_phase(name, phase, start_time, costs))
         start_time = statistics.median(member.end_time for member in phase[-1])
-    rows.append(format_phase("all", rounds, first_time))
+    rows.append(format_phase("all", rounds, first_time, costs))
     for row in rows:
         print("|", " | ".join(row), "|")
 
