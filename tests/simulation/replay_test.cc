@@ -526,7 +526,9 @@ TEST(ReplayTest, DriverPassesOnAJobIfItsDiskHasHungSinceItsStart) {
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;
-  scenario.tuning.max_frame_size = 32;
+  // MemoryPlan::queue_bytes is then 4 KiB. The search would end before a larger queue of spills
+  // is full.
+  scenario.tuning.max_frame_size = 4;
   RunningJob job(scenario);
   job.simulator.block_executor(2, ExecutorKind::kFile, 100h);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);

@@ -26,14 +26,18 @@ class SpillTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> 
 };
 
 TEST_P(SpillTest, CompactedCandidatesSurviveAWipe) {
-  RunningJob job(create_spilling_scenario());
-  ASSERT_TRUE(job.simulator.run_until(
-      [&] { return job.count_probes("engine.compact_candidates") > 10; }, 1h));
-  job.simulator.crash_node(2);
-  job.simulator.get_disk(2).restore_snapshot({});
-  job.simulator.start_node(2);
-  EXPECT_EQ(job.verify_result(0).recoveries, 1);
-  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+  // Depending on the seed, a search of positions has only 6 to 15 compactions.
+  for (const std::uint64_t compaction_count : {2, GetParam() ? 11 : 4}) {
+    SCOPED_TRACE(testing::Message() << "compaction_count=" << compaction_count);
+    RunningJob job(create_spilling_scenario());
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] { return job.count_probes("engine.compact_candidates") >= compaction_count; }, 1h));
+    job.simulator.crash_node(2);
+    job.simulator.get_disk(2).restore_snapshot({});
+    job.simulator.start_node(2);
+    EXPECT_EQ(job.verify_result(0).recoveries, 1);
+    EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+  }
 }
 
 TEST_P(SpillTest, HandoversKeepTheDigestsOfTheCandidates) {
