@@ -27,7 +27,6 @@ def check_promise(arguments):
         cluster.submit_job(0, harness.read_workload("small-parking"), wait=30)
     cluster.kill_nodes([0], signal.SIGTERM)
     directory = cluster.config_path.parent
-    cluster.get_data_directory(0).rename(directory / "node-0")
     if not arguments.control:
         library_path = cluster.directory / "slow_read.so"
         command = ["cc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path]
