@@ -130,14 +130,16 @@ wire::IntervalList UnitBalancer::list_moves(std::span<const Unit> units, const P
   return moves;
 }
 
-wire::IntervalList UnitBalancer::plan_partition(std::span<const std::uint32_t> target_shares) {
+wire::IntervalList UnitBalancer::plan_partition(std::span<const std::uint32_t> target_shares,
+                                                bool has_complementary_halves) {
   const PartitionMap empty_map{{0}, {~Slot{0}}};
   std::vector<Unit> units = create_units(empty_map);
-  partition_units(units, target_shares);
+  partition_units(units, target_shares, has_complementary_halves);
   return list_moves(units, empty_map);
 }
 
-wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const SearchTuning& tuning) {
+wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const SearchTuning& tuning,
+                                            bool has_complementary_halves) {
   const PartitionMap& map = *plan.output_map;
   if (owner_count_ == 0) {
     // A conversion that a recovery has resumed keeps the map of single positions.
@@ -147,7 +149,8 @@ wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const Sea
   }
   const std::size_t old_count = std::exchange(owner_count_, count_owners(plan));
   has_new_report_ = false;
-  if (is_partition_replaced(old_count, owner_count_)) return plan_partition(plan.target_shares);
+  if (is_partition_replaced(old_count, owner_count_))
+    return plan_partition(plan.target_shares, has_complementary_halves);
   std::vector<Unit> units = create_units(map);
   move_units(units, plan.target_shares, static_cast<float>(tuning.move_repayment_percent) / 100);
   wire::IntervalList moves = list_moves(units, map);

@@ -45,9 +45,11 @@ class UnitBalancer {
   // Returns false if plan_moves has nothing new to decide from.
   [[nodiscard]] bool is_plan_due(const PartitionPlan& plan) const;
   // Returns an owner for every prefix, as if no member had any tables.
-  wire::IntervalList plan_partition(std::span<const std::uint32_t> target_shares);
+  wire::IntervalList plan_partition(std::span<const std::uint32_t> target_shares,
+                                    bool has_complementary_halves);
   // Returns the intervals of plan.output_map that should change their owners, and the new ones.
-  wire::IntervalList plan_moves(const PartitionPlan& plan, const SearchTuning& tuning);
+  wire::IntervalList plan_moves(const PartitionPlan& plan, const SearchTuning& tuning,
+                                bool has_complementary_halves = false);
 
  private:
   [[nodiscard]] PrefixInterval get_interval(std::size_t index) const;

@@ -194,12 +194,16 @@ class UnitMover {
 
 }  // namespace
 
-void partition_units(std::span<Unit> units, std::span<const std::uint32_t> shares) {
+void partition_units(std::span<Unit> units, std::span<const std::uint32_t> shares,
+                     bool has_complementary_halves) {
   // Neighbors reach their peak together, so a slot with distant intervals needs fewer moves. Each
   // further interval adds traffic. The more slots there are, the more the busiest one exceeds the
-  // mean, and the more of a unit's neighbors are remote in any case.
+  // mean, and the more of a unit's neighbors are remote in any case. Complementary halves
+  // balance each other.
   const double intervals_per_slot =
-      std::max(2.0, std::round(0.7 * std::cbrt(static_cast<double>(shares.size()))));
+      has_complementary_halves
+          ? 2
+          : std::max(2.0, std::round(0.7 * std::cbrt(static_cast<double>(shares.size()))));
   const auto get_weight = [](const Unit& unit) { return double{unit.table_cost + unit.work[0]}; };
   double total_weight = 0;
   for (const Unit& unit : units) total_weight += get_weight(unit);

@@ -18,8 +18,9 @@ struct Unit {
 };
 
 // Gives each slot a few intervals of `units`, whose tables and work are proportional to its element
-// of `shares`. Precondition: some share is positive.
-void partition_units(std::span<Unit> units, std::span<const std::uint32_t> shares);
+// of `shares`. See Representation::has_complementary_halves. Precondition: some share is positive.
+void partition_units(std::span<Unit> units, std::span<const std::uint32_t> shares,
+                     bool has_complementary_halves = false);
 
 // Changes the owner of each unit whose move saves more waiting than it adds traffic, by at least
 // `repayment_factor` times the cost of its tables and its transfer. Leaves no unit to a slot

@@ -88,6 +88,8 @@ TEST_F(UnitMovesTest, PartitionGivesManySlotsMoreIntervals) {
   units.resize(16'384, units.back());
   partition_units(units, Shares(600, 1));
   EXPECT_EQ(list_range_owners().size(), 6 * 600);
+  partition_units(units, Shares(600, 1), /*has_complementary_halves=*/true);
+  EXPECT_EQ(list_range_owners().size(), 2 * 600);
 }
 
 }  // namespace

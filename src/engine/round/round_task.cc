@@ -307,15 +307,16 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
                 stop_token);
   if (choice == RepresentationChoice()) return;
   report_choice(choice, catalog, result.summary);
+  const Representation& representation = catalog.get_representation(choice, stop_token);
   *result.summary.mutable_moves() =
-      UnitBalancer(sample_table_loads(catalog.get_representation(choice, stop_token)),
-                   task.unit_count)
-          .plan_partition(task.target_shares);
+      UnitBalancer(sample_table_loads(representation), task.unit_count)
+          .plan_partition(task.target_shares, representation.has_complementary_halves());
 }
 
 void run_task(const RoundInput& input, const BalanceTask& task, TaskResult& result) {
   *result.summary.mutable_moves() =
-      task.balancer->plan_moves(task.partition_plan, input.context->node.tuning);
+      task.balancer->plan_moves(task.partition_plan, input.context->node.tuning,
+                                input.get_representation().has_complementary_halves());
 }
 
 void run_task(const RoundInput& input, ConversionTask& task, TaskResult& result) {

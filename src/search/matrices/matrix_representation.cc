@@ -113,6 +113,10 @@ class MatrixRepresentation final : public Representation {
     return loads;
   }
 
+  [[nodiscard]] bool has_complementary_halves() const override {
+    return plan_->board.has_permutation_parity();
+  }
+
   // Moves are reversible, so the targets of a band's products are also its sources.
   void visit_neighbors(std::span<const PrefixInterval> intervals,
                        const NeighborVisitor& visit) const override {

@@ -69,6 +69,8 @@ class Representation {
   // Returns, by prefix from 0, the cost of the tables that its owner must build, as a number of
   // keys. A representation without such tables returns none.
   [[nodiscard]] virtual std::vector<std::uint32_t> list_table_loads() const { return {}; }
+  // Returns true if prefixes that are half of that load apart peak on opposite sides of the mean.
+  [[nodiscard]] virtual bool has_complementary_halves() const { return false; }
 
   // Visits, in ascending order, the prefixes of `intervals` whose tables exist. The ascending
   // neighbors of a prefix include all others whose steps can write a candidate for it.
