@@ -65,3 +65,25 @@ The other ten cases are at 0.79 to 1.07. These options were not built:
 
 At babc9972, the geometric means over 0.4.0 were 0.87 for time and 0.75 for memory, but 19 of 58 cases exceeded 1.1. The host was disturbed: it withheld a fifth as much
 processor time as the run used, and many worst runs were 1.5 times their medians. The worst cases were small jobs over HTTP, at 2.02, 1.49 and 1.48. The comparison needs a quiet host.
+
+## On a quiet host
+
+At fb8602e1, the means were 0.91 and 0.76, and 8 of 58 cases were at 1.10 or more. The suspects then ran 9 or 11 times each, on an idle machine with 32 vCPUs (Zen 3).
+
+**`mini-climb-pro` on two cores took 1.22 to 1.29 times as long, with 4% more CPU time.** It has 1,104 depths of about 3 ms. A trace of the scheduler showed both
+workers queued on one core beside an idle one, for 1.3 to 1.4 of its 4 s. The event thread wakes both while it occupies the other core itself, and the kernel
+rarely moves one afterwards. Release 0.4.0 woke twice as many threads, which hid that; waking one particular thread per task came later, to save allocator arenas.
+
+| change | case | time over that before |
+| --- | --- | --- |
+| A worker takes the task of one that has not woken up. Wrong guess: that waking, up to 2.4 ms on a busy host, was the cause. It was kept. | `mini-climb-pro`, two cores | 0.97 to 0.99 |
+| With that, the last worker is woken by another worker, when the event thread has usually left its core. | The same | 0.77; 0.96 of 0.4.0 |
+| | The same on 4; 32 cores | 0.88; 0.95 |
+| | `tray-2-2-piece` and `parking-slide-2g` on 32 cores | 0.99 |
+| No exception per entry of a batch reply, no locale in format recognition, no `aligned_alloc` for small key buffers, and no allocation per piece in a goal test; measured together | `small-parking`, HTTP; 2,000 of them | 0.93; 0.99 |
+| glibc without fast bins; not kept | The same | 0.97; 1.07 |
+
+A pack of small lots takes 30% more CPU time than in 0.4.0, spread over many functions: the driver verifies each result, a job has more
+fields, and each round has more state. A per-thread cache of 256 blocks in glibc saved 3 to 7% of the CPU time, but only an environment variable sets that.
+
+`parking-slide-2g` on three nodes took 1.11 to 1.22 times as long, and 1.10 in a build without checkpoints. The digests of its labels take 4 to 5% of the samples.

@@ -61,6 +61,11 @@ void ThreadPool::dispatch_tasks() {
     Worker* const worker = task == tasks_.end() ? nullptr : find_or_add_idle_worker();
     if (worker == nullptr) return;
     assign_task(task, *worker);
+    if (running_task_count_ == thread_count_ && deferred_worker_ == nullptr &&
+        find_waking_worker(*worker) != nullptr) {
+      deferred_worker_ = worker;
+      continue;
+    }
     lock.unlock();
     worker->condition.notify_one();
   }
@@ -93,6 +98,13 @@ void ThreadPool::assign_task(const std::deque<Task>::iterator& task, Worker& wor
   tasks_.erase(task);
 }
 
+ThreadPool::Worker* ThreadPool::find_waking_worker(const Worker& excluded_worker) {
+  const auto worker = std::ranges::find_if(workers_, [&](const Worker& candidate) {
+    return candidate.task && &candidate != &excluded_worker;
+  });
+  return worker == workers_.end() ? nullptr : &*worker;
+}
+
 std::deque<ThreadPool::Task>::iterator ThreadPool::find_startable_task() {
   if (running_task_count_ < thread_count_) return tasks_.begin();
   if (running_short_task_count_ == 0 && queued_short_task_count_ > 0) {
@@ -113,6 +125,7 @@ void ThreadPool::stop_threads() {
   }
   for (Worker& worker : workers_) worker.condition.notify_one();
   for (Worker& worker : workers_) worker.thread.join();
+  deferred_worker_ = nullptr;
   workers_.clear();
   tasks_.clear();
   finished_tasks_.clear();
@@ -127,7 +140,9 @@ void ThreadPool::run_tasks(Worker& worker) {
     if (is_stopping_ || !worker.task) return;
     Task task = std::move(*worker.task);
     worker.task.reset();
+    Worker* const deferred_worker = std::exchange(deferred_worker_, nullptr);
     lock.unlock();
+    if (deferred_worker != nullptr) deferred_worker->condition.notify_one();
     task.work();
     lock.lock();
     --running_task_count_;
@@ -135,6 +150,11 @@ void ThreadPool::run_tasks(Worker& worker) {
     if (task.is_short) --running_short_task_count_;
     worker.is_idle = true;
     if (const auto next = find_startable_task(); next != tasks_.end()) assign_task(next, worker);
+    // A thread can take milliseconds to wake up on a virtual machine.
+    if (Worker* const waking_worker = find_waking_worker(worker)) {
+      std::swap(worker.task, waking_worker->task);
+      std::swap(worker.is_idle, waking_worker->is_idle);
+    }
     finished_tasks_.push_back(std::move(task));
     if (finished_tasks_.size() == 1) {
       lock.unlock();

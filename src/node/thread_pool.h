@@ -79,6 +79,8 @@ class ThreadPool final : public Executor {
   std::deque<Task>::iterator find_startable_task();
   // Counts `task` as running, and removes it from the queue. Precondition: mutex_ is held.
   void assign_task(const std::deque<Task>::iterator& task, Worker& worker);
+  // Returns a worker whose task has not started, or nullptr. Precondition: mutex_ is held.
+  Worker* find_waking_worker(const Worker& excluded_worker);
   void run_tasks(Worker& worker);
   void run_completions();
 
@@ -91,6 +93,9 @@ class ThreadPool final : public Executor {
 
   std::mutex mutex_;            // Guards the members below.
   std::deque<Worker> workers_;  // Only the event thread adds to it.
+  // The worker that completes thread_count_ is notified by the next one that starts a task. While
+  // the event thread occupies a core, the kernel would often queue two workers on another one.
+  Worker* deferred_worker_ = nullptr;
   std::deque<Task> tasks_;
   std::vector<Task> finished_tasks_;  // If not empty, a call of run_completions is posted.
   std::size_t running_task_count_ = 0;

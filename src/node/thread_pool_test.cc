@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <latch>
+#include <memory>
 #include <set>
 #include <thread>
 
@@ -41,6 +42,16 @@ TEST_F(ThreadPoolTest, RunsAsManyTasksAtOnceAsItHasThreads) {
     pool.submit_work([&] { latch.arrive_and_wait(); }, [this] { ++completion_count_; });
   }
   EXPECT_TRUE(wait_for_completions(8));
+}
+
+TEST_F(ThreadPoolTest, WakesEveryIdleThread) {
+  ThreadPool pool(io_context_, 3, ThreadPriority::kLow, "test");
+  for (int round = 1; round <= 20; ++round) {
+    const auto latch = std::make_shared<std::latch>(3);
+    for (int index = 0; index < 3; ++index)
+      pool.submit_work([latch] { latch->arrive_and_wait(); }, [this] { ++completion_count_; });
+    ASSERT_TRUE(wait_for_completions(3 * round));
+  }
 }
 
 TEST_F(ThreadPoolTest, SequentialTasksUseOneThread) {
