@@ -131,12 +131,11 @@ bool is_batch_reply(const Json& body, std::size_t entry_count, bool (*is_job)(co
 std::vector<JobReply> take_batch_entries(Json& body) {
   std::vector<JobReply> replies;
   for (Json& entry : body.at("entries")) {
-    replies.push_back(
-        {.status = entry.at("status"),
-         .job = std::move(entry["job"]),
-         .error = entry.contains("error") ? entry.at("error").value("message", "") : "",
-         .exceeds_node_memory =
-             entry.value("/error/code"_json_pointer, "") == "insufficient_memory"});
+    const Json error = entry.value("error", Json::object());
+    replies.push_back({.status = entry.at("status"),
+                       .job = std::move(entry["job"]),
+                       .error = error.value("message", ""),
+                       .exceeds_node_memory = error.value("code", "") == "insufficient_memory"});
   }
   return replies;
 }

@@ -25,9 +25,10 @@ std::vector<std::optional<std::size_t>> map_cells_to_pieces(const Puzzle& puzzle
   std::vector<std::optional<std::size_t>> occupants(puzzle.terrain.size());
   const std::vector<PieceView> pieces = list_pieces(puzzle);
   for (std::size_t index = 0; index < pieces.size(); ++index) {
-    for (const CellIndex cell :
-         get_covered_cells(puzzle, *pieces[index].piece_class, anchors.at(index))) {
-      occupants[cell] = index;
+    for (const CellOffset offset : pieces[index].piece_class->shape) {
+      const std::optional<CellIndex> cell = offset_cell(puzzle, anchors.at(index), offset);
+      CHECK(cell.has_value(), "the piece at anchor={} is off the board", anchors[index]);
+      occupants[*cell] = index;
     }
   }
   return occupants;
@@ -55,6 +56,7 @@ Terrain parse_terrain_symbol(char symbol) {
 
 std::vector<PieceView> list_pieces(const Puzzle& puzzle) {
   std::vector<PieceView> pieces;
+  pieces.reserve(puzzle.classes.size());
   for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
     const PieceClass& piece_class = puzzle.classes[class_index];
     for (const Piece& piece : piece_class.pieces) {

@@ -96,7 +96,10 @@ std::vector<std::size_t> list_matching_columns(const CsvRecord& header, ColumnNa
 
 std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   // Format recognition calls this for every line of a pack, and few of them need the parser.
-  const std::string lower_case = boost::to_lower_copy(std::string(line));
+  std::string lower_case(line);
+  for (char& byte : lower_case) {
+    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
+  }
   const auto is_in_line = [&](std::string_view name) {
     return lower_case.find(name) != std::string::npos;
   };

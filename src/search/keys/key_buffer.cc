@@ -18,9 +18,15 @@ void KeyBuffer::grow_capacity(std::size_t word_count) {
   const bool is_huge = min_byte_count >= kHugePageSize;
   const std::size_t alignment = is_huge ? kHugePageSize : kCacheLineSize;
   const std::size_t byte_count = (min_byte_count + alignment - 1) / alignment * alignment;
+  // For a small array, aligned_alloc is several times slower than malloc.
+  std::size_t allocated_bytes = byte_count + (is_huge ? 0 : alignment - 1);
+  void* const allocation =
+      is_huge ? std::aligned_alloc(alignment, allocated_bytes) : std::malloc(allocated_bytes);
+  if (allocation == nullptr) throw std::bad_alloc();
+  void* first = allocation;
   std::unique_ptr<KeyWord, Deallocator> words(
-      static_cast<KeyWord*>(std::aligned_alloc(alignment, byte_count)));
-  if (!words) throw std::bad_alloc();
+      static_cast<KeyWord*>(std::align(alignment, byte_count, first, allocated_bytes)),
+      Deallocator{allocation});
   // The advice affects speed only, so its failure is ignored.
   if (is_huge) madvise(words.get(), byte_count, MADV_HUGEPAGE);
   std::ranges::copy(get_words(), words.get());

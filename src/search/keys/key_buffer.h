@@ -38,7 +38,8 @@ class KeyBuffer {
 
  private:
   struct Deallocator {
-    void operator()(KeyWord* words) const { std::free(words); }
+    void operator()(KeyWord* /*words*/) const { std::free(allocation); }
+    void* allocation;  // Contains the aligned words.
   };
 
   void grow_capacity(std::size_t word_count);
