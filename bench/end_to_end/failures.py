@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from end_to_end.cluster import PENDING_STATES, BenchmarkError, Cluster, Json, Session
+from end_to_end.latency import LatencyProbe
 from end_to_end.workload import WORKLOAD_DIRECTORY, check_job, load_workload
 
 POLL_SECONDS = 0.05
@@ -28,7 +29,12 @@ MEASUREMENTS = (
     "wipe-nodes",
     "slow-node",
     "stop-node",
+    "small-jobs",
 )
+LARGE_JOB_COUNT = 3
+SMALL_JOBS_PER_SECOND = 20
+WARM_UP_SECONDS = 5
+LATENCY_SECONDS = 10
 SLOWDOWN_FACTOR = 5
 THROTTLE_PERIOD_SECONDS = 0.02
 
@@ -280,6 +286,33 @@ class FailureBenchmark:
 
             return self.run_job(cluster, stop_node) | row
 
+    def measure_small_jobs(self, *, loses_node: bool) -> Json:
+        """Times Huarong Dao beside large jobs. With `loses_node`, a node is destroyed halfway."""
+        small_workload = load_workload("small-huarong-dao-piece")
+        timeout = self.arguments.timeout
+        with self.run_cluster("small-jobs-lose-node" if loses_node else "small-jobs", 0) as cluster:
+            job_ids = []
+            for node_index in range(LARGE_JOB_COUNT):
+                with contextlib.closing(Session(cluster.client, node_index, timeout)) as session:
+                    job = session.send_request("POST", "/v1/jobs?force=true", self.workload.puzzle)
+                    job_ids.append(job["id"])
+            time.sleep(WARM_UP_SECONDS)
+            probe = LatencyProbe(cluster.client, small_workload, SMALL_JOBS_PER_SECOND, timeout)
+            probe.start()
+            try:
+                time.sleep(LATENCY_SECONDS / 2)
+                if loses_node:
+                    cluster.destroy_machines([f"node-{cluster.node_count // 2}"])
+                time.sleep(LATENCY_SECONDS / 2)
+            finally:
+                probe.stop()
+            with contextlib.closing(Session(cluster.client, 0, timeout)) as session:
+                for job_id in job_ids:
+                    state = session.send_request("GET", f"/v1/jobs/{job_id}")["state"]
+                    if state not in PENDING_STATES:
+                        raise BenchmarkError(f"--workload is {state} before the last small job")
+        return {"faults": int(loses_node)} | probe.summarize_samples(self.arguments.binary)
+
     def run_measurement(self, name: str) -> Iterator[Json]:
         if name == "alone":
             row = self.measure_undisturbed(name, 0)
@@ -295,6 +328,9 @@ class FailureBenchmark:
             yield self.measure_slow_node()
         elif name == "stop-node":
             yield self.measure_stopped_node()
+        elif name == "small-jobs":
+            yield self.measure_small_jobs(loses_node=False)
+            yield self.measure_small_jobs(loses_node=True)
         elif name == "replace-workers":
             yield from map(self.measure_replaced_workers, self.arguments.periods)
         else:
@@ -302,7 +338,7 @@ class FailureBenchmark:
 
     def print_row(self, name: str, row: Json) -> None:
         key = "seconds_after_last_fault" if name == "lose-workers" else "seconds"
-        if row["state"] == "complete":
+        if row.get("state") == "complete":
             row["time_over_alone"] = row[key] / self.alone_seconds
         rounded = {key: round(x, 3) if isinstance(x, float) else x for key, x in row.items()}
         print(json.dumps({"measurement": name} | rounded), flush=True)
@@ -313,7 +349,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:
         benchmark = FailureBenchmark(arguments)
-        for name in ([] if arguments.alone_seconds else ["alone"]) + arguments.measurements:
+        needs_alone = not arguments.alone_seconds and set(arguments.measurements) != {"small-jobs"}
+        for name in (["alone"] if needs_alone else []) + arguments.measurements:
             for row in benchmark.run_measurement(name):
                 benchmark.print_row(name, row)
     except (BenchmarkError, OSError, subprocess.CalledProcessError) as error:
