@@ -31,6 +31,7 @@ constexpr Duration kOverdueTickInterval = 5 * kHealthTickInterval;
 constexpr int kMinStarvationFactor = 5;
 constexpr int kMinStarvationTickCount = 6;
 constexpr Duration kMinStarvationDuration = std::chrono::seconds(5);
+constexpr Duration kStarvationRecoveryDuration = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -170,7 +171,9 @@ void PeerHealth::record_tick_interval(Duration interval) {
   const bool is_overdue = interval >= kOverdueTickInterval;
   overdue_tick_count_ = is_overdue ? overdue_tick_count_ + 1 : 0;
   overdue_duration_ = is_overdue ? overdue_duration_ + interval : Duration();
-  if (is_overdue) schedule_tick();
+  if (!is_overdue) return;
+  if (is_starved()) starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
+  schedule_tick();
 }
 
 bool PeerHealth::check_starvation() {
@@ -178,6 +181,7 @@ bool PeerHealth::check_starvation() {
   if (overdue_tick_count_ < kMinStarvationTickCount || overdue_duration_ < kMinStarvationDuration)
     return false;
   record_tick_interval({});
+  starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
   return true;
 }
 

@@ -51,6 +51,8 @@ class PeerHealth {
   // Returns true once per period of several seconds in which every tick of this node was far
   // overdue, and its event thread got little processor time. It can still answer its pings.
   bool check_starvation();
+  // Returns true from such a period until the ticks have been on time for a few seconds.
+  [[nodiscard]] bool is_starved() const { return environment_.clock->get_time() < starved_until_; }
 
  private:
   friend class PeerWatch;
@@ -97,6 +99,7 @@ class PeerHealth {
   // The consecutive overdue ticks up to the last one.
   int overdue_tick_count_ = 0;
   Duration overdue_duration_{};
+  TimePoint starved_until_ = TimePoint::min();
 };
 
 // The peers that one protocol instance waits for. It must not outlive its PeerHealth.

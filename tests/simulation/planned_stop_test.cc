@@ -519,6 +519,27 @@ TEST(PlannedStopTest, ManyJobsMoveToOneBusyNode) {
   }
 }
 
+TEST(PlannedStopTest, StarvedNodeIsNoSourceForTheReplayOfAStop) {
+  for (const NodeId starved_id : {0, 1}) {
+    SCOPED_TRACE(testing::Message() << "starved_id=" << starved_id);
+    RunningJob job(create_large_job_scenario(5, 1), 70);
+    job.simulator.slow_down_node(starved_id, 100);
+    // The round then outlasts the detection, while the node answers every ping.
+    job.simulator.block_executor(starved_id, ExecutorKind::kCompute, 5500ms);
+    const Duration stop_time = terminate_nodes(job, {3}, [&] {
+      for (int count = 0; count < 60 && job.simulator.is_running(3); ++count) {
+        job.simulator.pause_node(starved_id);
+        job.simulator.run_for(700ms);
+        job.simulator.resume_node(starved_id);
+        job.simulator.run_for(10ms);
+      }
+    });
+    // One detection takes up to 7 s. As a source, the node would need seconds for each round.
+    EXPECT_LT(stop_time / 1ms, 9000);
+    EXPECT_EQ(job.verify_result(2).recoveries, 1);
+  }
+}
+
 TEST(PlannedStopTest, SmallJobDoesNotDelayAStop) {
   LargeJob job(create_short_queue_scenario(), get_large_job_puzzle());
   job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 1h);

@@ -226,8 +226,9 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   // All nodes have then lost the analysis, and with it the job's own search.
   input.has_started |= !analysis_ && has_removal_snapshot(input.replies);
   input.lacks_node =
-      std::ranges::any_of(environment_.configuration->get_node_ids(),
-                          [&](NodeId node_id) { return !input.replies.contains(node_id); });
+      std::ranges::any_of(environment_.configuration->get_node_ids(), [&](NodeId node_id) {
+        return !input.replies.contains(node_id) || input.replies.at(node_id).is_starved();
+      });
   std::vector<NodeId> replied_ids;
   for (const auto& [node_id, reply] : input.replies) replied_ids.push_back(node_id);
   input.has_quorum = environment_.configuration->is_quorum(replied_ids);

@@ -28,7 +28,7 @@ struct RecoveryInput {
   // The input of this step and of later ones can be wrong.
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
   UnitHistory units = {};  // The driver's.
-  bool lacks_node = true;  // A node of the configuration has not replied.
+  bool lacks_node = true;  // A node of the configuration has not replied, or is starved.
   bool has_quorum = true;  // Of the nodes that have.
 };
 

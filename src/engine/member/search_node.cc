@@ -489,7 +489,9 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (const wire::AnalysisProgress& analysis = jobs_.at(call.job_id()).analysis;
       is_further_advanced(analysis, call.invite().analysis()))
     *answer->mutable_analysis() = analysis;
-  if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
+  answer->set_is_starved(answer->is_leaving() && origin != resources_.node_id &&
+                         environment_.peer_health->is_starved());
+  if (!call.invite().lists_entries() || disk_watchdog_.is_hung() || answer->is_starved())
     return check_links(call.invite(), answer, reply);
 
   if (is_disk_excluded) job.log->remove_written_entries();
