@@ -119,13 +119,14 @@ TEST(ReplayTest, FullLogIsReplacedByACheckpoint) {
 }
 
 TEST(ReplayTest, NodeWhoseLogTakesTheSpaceForItsSpillsStaysInTheSearch) {
-  Scenario scenario = create_long_job_scenario(3, 1);
-  scenario.tuning.run_memory_bytes = 12'000;
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 2500;
   scenario.tuning.max_frame_size = 256;
-  RunningJob job(scenario, 5);
+  // Writes to the log are queued when the spill fails, but for less than an invitation's wait.
+  scenario.options.work_duration = {1ms, 2ms, 0, 2ms};
+  RunningJob job(scenario, 100);
   Disk& disk = job.simulator.get_disk(1);
   // The disk fills at once, so the node cannot give its ranges up first.
-  ASSERT_TRUE(job.simulator.run_until([&] { return disk.get_used_bytes() > 55'000; }, 1h));
   disk.set_capacity(disk.get_used_bytes());
   ASSERT_TRUE(job.simulator.run_until(
       [&] { return job.count_probes("engine.release_space_for_spills") > 0; }, 1h));

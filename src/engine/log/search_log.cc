@@ -368,6 +368,18 @@ bool SearchLog::release_space_for_spills() {
   has_released_space_ = true;
   output_file_ = nullptr;
   remove_entries(is_expendable);
+  // Queued writes still hold their file. The next attempt's spills must wait for its removal.
+  ++unwritten_output_count_;
+  environment_.file_executor->submit_work([] {},
+                                          [this, self = shared_from_this()] {
+                                            remove_unused_files();
+                                            environment_.file_executor->submit_work(
+                                                [] {},
+                                                [this, self] {
+                                                  if (--unwritten_output_count_ == 0)
+                                                    notify_output_waiters();
+                                                });
+                                          });
   return true;
 }
 

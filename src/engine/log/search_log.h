@@ -49,8 +49,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // written it. Returns nullptr after release_space_for_spills.
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
-  // Runs `completion` once the finished output entries of large steps exist, or after `timeout`.
-  // Never runs it after close_log.
+  // Runs `completion` once the finished output entries of large steps exist, and released ones have
+  // left the disk, or after `timeout`. Never runs it after close_log.
   void wait_for_outputs(Duration timeout, std::function<void()> completion);
 
   // Returns false if the log has the entry, if a later checkpoint has replaced it, or if its
@@ -156,7 +156,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<SegmentFile> output_file_;
   std::shared_ptr<SegmentFile> trace_file_;
 
-  std::size_t unwritten_output_count_ = 0;  // Of large steps.
+  std::size_t unwritten_output_count_ = 0;  // Of large steps, plus 1 during a release.
   std::vector<std::function<void()>> output_waiters_;
   std::unique_ptr<Timer> output_timer_;
   std::uint64_t output_bytes_ = 0;
