@@ -225,12 +225,12 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .units = node_.get_job(request_.job_id)->units};
   // All nodes have then lost the analysis, and with it the job's own search.
   input.has_started |= !analysis_ && has_removal_snapshot(input.replies);
-  input.lacks_node =
-      std::ranges::any_of(environment_.configuration->get_node_ids(), [&](NodeId node_id) {
-        return !input.replies.contains(node_id) || input.replies.at(node_id).is_starved();
-      });
-  std::vector<NodeId> replied_ids;
-  for (const auto& [node_id, reply] : input.replies) replied_ids.push_back(node_id);
+  std::vector<NodeId> replied_ids;  // A starved node lists no entries.
+  for (const auto& [node_id, reply] : input.replies) {
+    if (environment_.configuration->contains(node_id) && !reply.is_starved())
+      replied_ids.push_back(node_id);
+  }
+  input.lacks_node = replied_ids.size() < environment_.configuration->get_node_ids().size();
   input.has_quorum = environment_.configuration->is_quorum(replied_ids);
   if (update_invitation_terms(input)) return schedule_recovery({});
   const RecoverySituation situation = describe_situation(input);

@@ -170,8 +170,8 @@ Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& i
              : Duration();
 }
 
-// A silent node is often only busy. If most of the search must otherwise be repeated or replayed,
-// its runs are worth a wait in proportion to the time that they save.
+// A silent node is often only busy. If minutes or most of the search must otherwise be repeated or
+// replayed, its runs are worth a wait in proportion to the time that they save.
 Duration choose_rollback_delay(const wire::SearchState& resumed_state, double replayed_share,
                                const RecoveryInput& input) {
   constexpr Duration kMinDelay = std::chrono::seconds(2);
@@ -185,8 +185,8 @@ Duration choose_rollback_delay(const wire::SearchState& resumed_state, double re
       search_time -
       std::chrono::round<Duration>(get_elapsed_time(resumed_state) * (1 - replayed_share));
   const Duration delay = lost_time / kLostTimePerDelay;
-  return 2 * lost_time > search_time && delay >= kMinDelay ? std::min(delay, kMaxDelay)
-                                                           : Duration();
+  if (delay >= kMaxDelay) return kMaxDelay;
+  return 2 * lost_time > search_time && delay >= kMinDelay ? delay : Duration();
 }
 
 // Returns true if the driver of the newest attempt has ended it for a stopping node.
