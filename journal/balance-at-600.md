@@ -46,5 +46,5 @@ The tray took 1.0 to 1.6 times the model's time on 64 machines, and thin depths 
 The tray ran on 600 members, with direct frames, and reached depth 31 in 19 s. The 75 processes of a machine share one tunnel, and pings then waited over 1.3 s behind data.
 The job advanced to depth 40 through three recoveries. It then failed there 13 times in 2 minutes, until I stopped it. The earlier build was not tried.
 
-Separate machines have a seventy-fifth of that load per tunnel, and the final runs on 64 had no recovery. **Open:** the silence timeout does not grow
-when suspicions prove false, so a network that is this congested can keep a job from advancing.
+Separate machines have a seventy-fifth of that load per tunnel, and the final runs on 64 had no recovery. The timeouts now
+[back off](timeout-backoff.md) when suspicions prove false.

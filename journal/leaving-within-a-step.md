@@ -82,7 +82,11 @@ Three later runs, with [the revised rules](rounds-on-64-machines.md#gatehouse-sl
 SIGTERM ended a node of the second workload in 0.75 to 0.99 s, without a recovery. Over the 58 cases of `bench/compare`, the changes for long searches together left the time at 1.00 and the memory at 1.01.
 Six short cases took 1.13 to 1.18 times as long; they were not profiled.
 
-## A stalled driver is not fixed
+## A stalled driver
 
 `stop-during-stall` passed in two CI runs, and then a stop took 17.9 s against its limit of 15. Three attempts in turn ended after about 5 s each, because the stalled former driver
-got almost no processor time; the log suggests that it was used again as a source. The test is again the expected failure that it was in 0.4.1, with the same limit. Excluding such a node as a source is untried.
+got almost no processor time; the log suggests that it was used again as a source. The test is again the expected failure that it was in 0.4.1, with the same limit.
+
+A run of 22.3 s confirmed that: the first successor was the stopping node, and its planned handover dropped the exclusion. A starved node now lists no entries, and counts as absent.
+Twenty runs, two at a time on four cores of a loaded machine, took 2.9 to 12.8 s, with a median of 7.2. In the slowest, the stalled driver was never found starved, and handed over at its own pace.
+That margin is too small, so the test remains an expected failure.
