@@ -204,22 +204,33 @@ class CombinedFaults:
         cluster.remove_other_nodes(node_ids)
 
 
-def check_further_fields(history: checker.History) -> Iterator[Violation]:
-    """Checks the bounds, hardest starts and analyses of the large jobs."""
-    replayed_solutions = set()
+def check_bounds(history: checker.History) -> Iterator[Violation]:
+    puzzle_digests, known_solutions = {}, {}
     for observation, submission in history.iterate_observations():
-        job, puzzle = observation.job, history.puzzles[submission["puzzle"]]
-        expected = history.get_expected_result(submission["puzzle"])
-        if expected["solvable"] and job.get("lower_bound", 0) > expected["optimal_moves"]:
-            message = f"{observation} with lower_bound={job['lower_bound']} of {puzzle['name']}"
+        job, name = observation.job, submission["puzzle"]
+        optimal_moves = history.get_expected_result(name)["optimal_moves"]
+        if optimal_moves is not None and job.get("lower_bound", 0) > optimal_moves:
+            message = f"{observation} with lower_bound={job['lower_bound']}, {optimal_moves=}"
             yield Violation(Promise.OPTIMAL_SOLUTION, message)
-        known = job.get("best_known_solution")
-        if known and (puzzle["name"], str(known)) not in replayed_solutions:
-            replayed_solutions.add((puzzle["name"], str(known)))
-            result = dict.fromkeys(checker.COUNT_FIELDS) | {"solvable": True}
-            result |= {"optimal_moves": known["move_count"], "solution": known["solution"]}
-            if error := history.oracle.find_replay_error(puzzle, result):
-                yield Violation(Promise.OPTIMAL_SOLUTION, f"{observation} with {known=}: {error}")
+        if "puzzle_digest" in job:
+            puzzle_digests[name] = job["puzzle_digest"]
+        if known := job.get("best_known_solution"):
+            known_solutions[name, str(known)] = observation
+    for (name, _), observation in known_solutions.items():
+        if name not in puzzle_digests:
+            continue  # Without it, `neroli verify` rejects a solution that is not optimal.
+        known = observation.job["best_known_solution"]
+        result = dict.fromkeys(checker.COUNT_FIELDS) | {"solvable": True}
+        result |= {"optimal_moves": known["move_count"], "solution": known["solution"]}
+        document = {"puzzle_digest": puzzle_digests[name], "result": result}
+        if error := history.oracle.find_replay_error(history.puzzles[name], document):
+            message = f"{observation} with a best_known_solution, but verify says: {error}"
+            yield Violation(Promise.OPTIMAL_SOLUTION, message)
+
+
+def check_optional_results(history: checker.History) -> Iterator[Violation]:
+    for observation, submission in history.iterate_observations():
+        job, expected = observation.job, history.get_expected_result(submission["puzzle"])
         for option, field in (("hardest_start", "hardest_start"), ("analyze", "analysis")):
             is_due = job["state"] == "complete" and submission.get(option) and field in expected
             if is_due and job.get(field) != expected[field]:
@@ -300,7 +311,8 @@ def main() -> int:
     history_path = arguments.output / "history.jsonl"
     record_history(arguments, HistoryWriter(history_path))
     history = checker.History(read_records([history_path]), Oracle(arguments.binary))
-    violations = [*checker.find_violations(history), *check_further_fields(history)]
+    violations = checker.find_violations(history)
+    violations += [*check_bounds(history), *check_optional_results(history)]
     print_large_jobs(history)
     checker.print_report(history, violations)
     return 1 if violations else 0
