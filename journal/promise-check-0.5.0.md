@@ -25,7 +25,8 @@ with `push` after three minutes. The others came from single positions on one no
 | `SINGLE_EXPANSION` | The bounds on `positions_expanded`; not for bounded searches, and not without faults |
 | `JUSTIFIED_STATE` | Jobs whose `max_positions` is the count must complete, and fail with one less. |
 | `DELETION` | Replies after the deletion of small and of running large jobs. The files' content was [not read again](privacy-check.md). |
-| `MINORITY_REFUSAL`, `LIVENESS` | Partitions, and the timeouts of the checker |
+| `MINORITY_REFUSAL` | Thinly: the nine runs drew one partition, and `run_faults.py random` added two rounds with them. |
+| `LIVENESS` | The timeouts of the checker |
 | A resize keeps the promises. | 29 resizes within these histories |
 | `NO_CRASH`, `MEMORY_LIMIT`, `FILE_REMOVAL` | Each process's exit status and peak RSS, and the nodes' files at the end. The longest stop took 11.5 s. |
 | Every representation and method gives one result. | Each job draws them. 260 boards with one empty cell, which the last changes to matrices concern, equal the earlier program's positions. |
