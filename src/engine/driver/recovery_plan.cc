@@ -29,10 +29,22 @@ constexpr Duration kMaxPowerLossDelay = std::chrono::seconds(60);
 constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
 constexpr Duration kMaxRestartDelay = std::chrono::milliseconds(300);
 
-// Returns the states of the snapshots, the best first.
+std::uint64_t compute_next_epoch(const RecoveryInput& input) {
+  std::uint64_t epoch = 0;
+  for (const wire::MemberId& member : input.members) {
+    for (const wire::EntryHeader& entry : input.replies.at(member.node_id()).entries())
+      epoch = std::max(epoch, entry.epoch() + 1);
+  }
+  for (const auto& [node_id, reply] : input.replies) epoch = std::max(epoch, reply.next_epoch());
+  return epoch;
+}
+
+// Returns the states of the snapshots, the best first. The suspended state of the newest attempt
+// precedes the later steps of an earlier attempt, which a recovery has already abandoned.
 std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
   constexpr auto kFallbackKind = static_cast<std::uint32_t>(RepresentationKind::kPositions);
-  using Rank = std::tuple<bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, int>;
+  using Rank = std::tuple<bool, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, int>;
+  const std::uint64_t next_epoch = compute_next_epoch(input);
   std::map<Rank, const wire::SearchState*, std::greater<>> ranked_states;
   for (const auto& [node_id, reply] : input.replies) {
     for (const wire::EntryHeader& entry : reply.entries()) {
@@ -41,8 +53,11 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
       if (entry.has_state() && state.job_digest() == input.job_digest &&
           state.step() < input.first_rejected_step &&
           (is_fallback || state.representation_kind() == input.representation_kind)) {
-        ranked_states[{state.retains_every_depth(), is_fallback, state.step(), state.epoch(),
-                       get_history_id(state, state.step()), state.suspension()}] = &state;
+        const bool ends_newest_attempt =
+            state.suspension() >= wire::SUSPENSION_BARRIER && state.epoch() + 1 == next_epoch;
+        ranked_states[{state.retains_every_depth(), is_fallback, ends_newest_attempt, state.step(),
+                       state.epoch(), get_history_id(state, state.step()), state.suspension()}] =
+            &state;
       }
     }
   }
@@ -340,13 +355,9 @@ const wire::SearchState& find_newest_state(const RecoveryInput& input) {
 RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node) {
   RecoveryPlan plan;
   std::vector<const wire::InviteReply*> listings;
-  for (const wire::MemberId& member : input.members) {
+  for (const wire::MemberId& member : input.members)
     listings.push_back(&input.replies.at(member.node_id()));
-    for (const wire::EntryHeader& entry : listings.back()->entries())
-      plan.epoch = std::max(plan.epoch, entry.epoch() + 1);
-  }
-  for (const auto& [node_id, reply] : input.replies)
-    plan.epoch = std::max(plan.epoch, reply.next_epoch());
+  plan.epoch = compute_next_epoch(input);
   plan.counters = recover_counters(input, 0);
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));

@@ -1,0 +1,61 @@
+#include "engine/driver/recovery_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/algorithm/search_state.h"
+#include "engine/log/entry_listing.h"
+#include "engine/protocol/search_history.h"
+
+namespace neroli {
+namespace {
+
+// Each epoch has a history of its own from step 1 on.
+std::shared_ptr<LogEntry> create_snapshot_of_epoch(std::uint64_t epoch, std::uint64_t step,
+                                                   wire::Suspension suspension) {
+  wire::SearchState state = create_initial_state({});
+  state.set_epoch(epoch);
+  state.set_action(wire::ROUND_ACTION_STEP);
+  while (state.step() < step) {
+    state.set_step(state.step() + 1);
+    record_step(state);
+    if (state.step() == 1) branch_history(state, epoch + 1);
+  }
+  state.set_suspension(suspension);
+  return std::make_shared<LogEntry>(
+      LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state, 0, 0, IntervalSet(1))});
+}
+
+// The attempt of epoch 0 has reached step 9, and that of epoch 1 only step 5.
+RecoveryPlan plan_after_rollback(wire::Suspension suspension, std::uint64_t next_epoch) {
+  RecoveryInput input{
+      .replies = {}, .members = {wire::MemberId()}, .job_digest = compute_job_digest({})};
+  encode_listing({create_snapshot_of_epoch(0, 9, wire::SUSPENSION_NONE),
+                  create_snapshot_of_epoch(1, 5, suspension)},
+                 input.job_digest, input.replies[0]);
+  input.replies[0].set_next_epoch(next_epoch);
+  NodeResources node;
+  node.memory.thread_count = 1;
+  return plan_recovery(input, node);
+}
+
+TEST(RecoveryPlanTest, HandoverAfterARollbackResumesTheSuspendedState) {
+  const RecoveryPlan plan = plan_after_rollback(wire::SUSPENSION_COMPLETE, /*next_epoch=*/2);
+  EXPECT_EQ(plan.join.value().state().step(), 5);
+  EXPECT_TRUE(plan.is_handover);
+  EXPECT_FALSE(plan.is_recovery);
+}
+
+TEST(RecoveryPlanTest, FailureAfterARollbackResumesTheGreatestStep) {
+  const RecoveryPlan plan = plan_after_rollback(wire::SUSPENSION_NONE, /*next_epoch=*/2);
+  EXPECT_EQ(plan.join.value().state().step(), 9);
+  EXPECT_TRUE(plan.is_recovery);
+}
+
+TEST(RecoveryPlanTest, SuspendedStateOfAnEarlierAttemptHasNoPrecedence) {
+  const RecoveryPlan plan = plan_after_rollback(wire::SUSPENSION_COMPLETE, /*next_epoch=*/3);
+  EXPECT_EQ(plan.join.value().state().step(), 9);
+  EXPECT_TRUE(plan.is_recovery);
+}
+
+}  // namespace
+}  // namespace neroli
