@@ -26,7 +26,8 @@ def select_fields(actual, expected):
 
 
 class UpgradeTest(CommandTest):
-    RELEASE = "0.3.0"
+    RELEASE = "0.5.0"
+    DELETED_JOB_IDS = ("f48dca1064ece69d4a123d3547ae84a780c5e1e78a1d5d7f0eb70477fe8ae160",)
 
     def setUp(self):
         super().setUp()
@@ -55,6 +56,8 @@ class UpgradeTest(CommandTest):
             status = 0 if expected["state"] == "complete" else 1
             (job,) = self.run_json("status", expected["id"], expected_status=status)
             self.assertEqual(select_fields(job, expected), expected)
+        for job_id in self.DELETED_JOB_IDS:
+            self.assertIn("deleted", self.run_neroli("status", job_id, expected_status=2).stderr)
         (job,) = self.run_json("solve", UNFINISHED_PUZZLE, "--idempotency-key", "fixture")
         self.assert_expected_result(UNFINISHED_PUZZLE, job["result"])
         self.assertEqual(len(self.run_json("jobs")), len(lines) + 1, "the job ID has changed")
@@ -62,6 +65,16 @@ class UpgradeTest(CommandTest):
     def test_opens_every_store(self):
         self.start_upgraded_cluster(node_ids=[0, 1, 2])
         self.assert_all_jobs_present()
+
+    def test_imports_the_backup(self):
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("new", 3))
+        self.run_neroli("import", self.old_directory / "backup.json")
+        self.assert_all_jobs_present()
+
+
+class UpgradeFrom030Test(UpgradeTest):
+    RELEASE = "0.3.0"
+    DELETED_JOB_IDS = ()
 
     def test_opens_the_stores_once_the_operator_omits_an_absent_node(self):
         self.start_upgraded_cluster(node_ids=[0, 2])
@@ -76,17 +89,12 @@ class UpgradeTest(CommandTest):
         self.run_neroli("cluster", "down", "--dir", "new", "--id", "0,1")
         self.assert_all_jobs_present()
 
-    def test_imports_the_backup(self):
-        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("new", 3))
-        self.run_neroli("import", self.old_directory / "backup.json")
-        self.assert_all_jobs_present()
 
-
-class UpgradeFrom040Test(UpgradeTest):
+class UpgradeFrom040Test(UpgradeFrom030Test):
     RELEASE = "0.4.0"
 
 
-class UpgradeFrom041Test(UpgradeTest):
+class UpgradeFrom041Test(UpgradeFrom030Test):
     """Node 2's jobs.db is a symbolic link to volume/jobs.db."""
 
     RELEASE = "0.4.1"
