@@ -62,6 +62,22 @@ TEST(OverloadTest, OneFalseSuspicionMakesEveryNodeTolerateSuchPauses) {
     EXPECT_EQ(job.simulator.get_environment(node_id).peer_health->get_extra_timeout(), 0s);
 }
 
+TEST(OverloadTest, FrameThatWaitsForADecodingThreadIsNoStall) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.min_thread_count = scenario.options.max_thread_count = 2;
+  scenario.tuning.min_background_frame_size = 0;
+  RunningJob job(scenario);
+  // The other members finish their tasks during the pause, and await only frames.
+  job.simulator.pause_node(2);
+  job.simulator.run_for(500ms);
+  for (const NodeId node_id : {0, 1})
+    job.simulator.block_executor(node_id, ExecutorKind::kCompute, 1min);
+  job.simulator.resume_node(2);
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+  EXPECT_GT(job.count_probes("engine.decode_frame_in_background"), 0);
+  EXPECT_EQ(job.count_probes("engine.stalled_attempt"), 0);
+}
+
 class LongDepthTest : public testing::TestWithParam<std::size_t> {};
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, LongDepthTest, testing::Values(80));

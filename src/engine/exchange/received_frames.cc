@@ -1,5 +1,6 @@
 #include "engine/exchange/received_frames.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -56,6 +57,11 @@ std::vector<ReceivedFrame> ReceivedFrames::take_frames(
   }
   std::erase(entries_, nullptr);
   return frames;
+}
+
+bool ReceivedFrames::is_decoding() const {
+  return std::ranges::any_of(
+      entries_, [](const auto& entry) { return entry->has_started && !entry->is_decoded; });
 }
 
 void ReceivedFrames::start_decoding(const std::shared_ptr<Entry>& entry, Slot slot,

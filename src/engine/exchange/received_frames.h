@@ -40,6 +40,8 @@ class ReceivedFrames {
   // Starts to decode the frames up to `round` for `slot`, and removes the first decoded ones.
   std::vector<ReceivedFrame> take_frames(std::uint64_t round, Slot slot,
                                          const std::shared_ptr<AttemptByteCounter>& run_bytes);
+  // Returns true if a frame is on a compute thread, or waits for one.
+  [[nodiscard]] bool is_decoding() const;
   void clear() { entries_.clear(); }
 
  private:

@@ -175,7 +175,7 @@ void AttemptMember::leave_starved_attempt() {
 bool AttemptMember::is_active() const {
   return phase_ != Phase::kFailed &&
          (running_work_count_ > 0 || unspilled_bytes_ > 0 || phase_ == Phase::kPaused ||
-          claim_.is_waiting() || links_.has_undelivered_frames() ||
+          claim_.is_waiting() || links_.has_undelivered_frames() || unread_frames_.is_decoding() ||
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
