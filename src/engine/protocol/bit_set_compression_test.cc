@@ -54,5 +54,22 @@ TEST(BitSetCompressionTest, RejectsTruncatedOrOversizedDataAndAnUnknownClass) {
   EXPECT_THROW(decompress_bit_sets(frames + compress_bit_sets("\xff"), 30'000), CorruptDataError);
 }
 
+// AddressSanitizer checks the accesses.
+TEST(BitSetCompressionTest, ChangedByteGivesAnErrorOrAResultWithinMaxSize) {
+  constexpr std::size_t kMaxSize = 20'000;
+  const std::string frames = compress_bit_sets(create_bit_sets(9000, 4));
+  std::size_t error_count = 0;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    std::string changed_frames = frames;
+    changed_frames[index] = static_cast<char>(frames[index] ^ (1 << (index % 8)));
+    try {
+      EXPECT_LE(decompress_bit_sets(changed_frames, kMaxSize).size(), kMaxSize);
+    } catch (const CorruptDataError&) {
+      ++error_count;
+    }
+  }
+  EXPECT_GT(error_count, 0);
+}
+
 }  // namespace
 }  // namespace neroli
