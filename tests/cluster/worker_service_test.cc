@@ -27,6 +27,13 @@ struct ScriptedNode {
   Membership membership;
 };
 
+// A worker without searches or files.
+class IdleMemberService final : public MemberService {
+ public:
+  void hand_over_searches(std::function<void()> completion) override { completion(); }
+  void remove_deleted_jobs(JobIdsCallback callback) override { callback(std::set<std::string>()); }
+};
+
 class WorkerServiceTest : public testing::Test {
  protected:
   // The worker learns that the job has ended, and the node then reports it as unfinished.
@@ -42,7 +49,7 @@ class WorkerServiceTest : public testing::Test {
     if (!environment.is_worker()) return std::make_shared<ScriptedNode>(environment, ended_ids_);
     return create_worker_service(environment, [this](Environment&, Gatherer&, MemberHost& host) {
       host_ = &host;
-      return nullptr;
+      return std::make_unique<IdleMemberService>();
     });
   }
 
