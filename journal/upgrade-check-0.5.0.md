@@ -12,7 +12,7 @@ before the upgrade, and from each node after it. Every key was submitted again.
 | --- | --: | --- | --- |
 | 0.3.0 (2aadf13) | 47 | `cluster restart`; import | The images' layout; the labels of identical pieces in one hardest start |
 | 0.4.0 (c981406) | 80 | `cluster restart`, locally and over ssh; import | The same hardest start; four start images |
-| 0.4.1 (8bf26e2) | 80 | `cluster restart`, and `down` with `up` over ssh; `neroli node` with a worker, all at once and in turn; import | None |
+| 0.4.1 (8bf26e2) | 80 | `cluster restart`, and `down` with `up` over ssh; `neroli node` with a worker, all at once, and in turn during a search of 2 billion positions; nodes with a read-only `cluster.toml`; import | None |
 
 The imports took the old program's backup, the new program's backup of the old cluster, and that of the upgraded cluster. No field was removed,
 each key gave its old ID and `submitted_at`, a revoked token stayed revoked, and every unfinished job ended with the expected result.
@@ -20,7 +20,7 @@ each key gave its old ID and `submitted_at`, a revoked token stayed revoked, and
 ## Programs that follow the manual of 0.4.1
 
 No option, route or metric is gone. `check --json`, `solve --json`, the CSV columns and `hints` agree on the examples, apart from added fields and warnings.
-Of 16 command-line test files of 0.4.1, 10 pass unchanged. The failures of the others concern the backup's version, the booklet's tiers, imported
+Its 18 HTTP tests pass once its OpenAPI document allows further fields. Of 16 command-line test files of 0.4.1, 10 pass unchanged. The failures of the others concern the backup's version, the booklet's tiers, imported
 solutions, the marker files that `data_dir` replaces, and mock processes and ssh wrappers that assume the old way of signalling.
 
 Four breaks were missing from the changelog, or understated:
@@ -39,7 +39,7 @@ All 121 scripts ran, up to nine at a time, and 106 passed. The other 15 ran agai
 | bug | script | first run | then |
 | --- | --- | --- | --- |
 | ANS-1 | `repro_mixed_representations` | Set-up missed its depth | Passes |
-| ANS-1 | The same with `--outcome wrong_solution` | Likewise | **Inconclusive:** 8 exact trials, and then the set-up missed its depth |
+| ANS-1 | The same with `--outcome wrong_solution` | Likewise | Likewise after 8 exact trials; passes at a load of 21 |
 | ANS-3 | `repro_false_unsolvable --second-fault partition` | Likewise | Passes |
 | ANS-10 | `downgrade_backup_zero_counts` | No old program yet | Passes |
 | HANG-3 | `repeated_failures --period 2 --fault kill` | 3.5% after 114 s | Complete after 72 s and 34 kills |
@@ -51,6 +51,7 @@ All 121 scripts ran, up to nine at a time, and 106 passed. The other 15 ran agai
 | LONG-4 | `repeated_failures --period 2 --fault wipe` | 9% after 120 s | 13% after 170 s, which the script accepts. **It stays a known issue.** |
 
 SAFE-1, LONG-1 and LONG-3 no longer show. No failure was a regression. None was compared with 0.4.1, because each had another explanation.
+With the fix below, the 80 scripts without a long search ran again, as did those of planned stops, and passed.
 
 ## A handover after a rollback
 
