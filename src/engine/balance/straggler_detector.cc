@@ -74,12 +74,18 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
   // The ranges of a representation with tables differ in their cost per load.
   const std::uint64_t speed_factor = kSlowdownFactor * (state.table_load() > 0 ? 3 : 1);
 
+  // Among hundreds of members, some always look slow for seconds, and a handover stops them all.
+  // See journal/figures-0.5.0-cluster.md.
+  constexpr double kMaxUnscaledWidth = 100;
+  const double evidence_factor = std::max(1.0, width / kMaxUnscaledWidth);
+
   std::map<NodeId, Duration> stragglers;
   for (int slot = 0; slot < width; ++slot) {
     const std::uint64_t delay = summary.link_milliseconds(slot);
     const std::uint64_t speed = summary.thread_speeds(slot);
     const bool has_slow_links =
-        delay > kSlowdownFactor * usual_delay &&
+        static_cast<double>(delay) >
+            evidence_factor * static_cast<double>(kSlowdownFactor * usual_delay) &&
         std::chrono::milliseconds(delay - usual_delay) > std::min(elapsed / 4, kAlwaysCostlyDelay);
     // An idle driver has measured its speed long ago, possibly with another representation.
     const bool is_idle = slot == 0 && summary.is_driver_idle();
@@ -94,7 +100,8 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
     suspect.duration += elapsed;
     const Duration net_delay = estimate_net_delay(summary, slot, elapsed);
     suspect.net_delay += net_delay;
-    const bool repays_handover = suspect.net_delay > kHandoverRoundCount * (elapsed - net_delay);
+    const bool repays_handover =
+        suspect.net_delay > evidence_factor * kHandoverRoundCount * (elapsed - net_delay);
     if (++suspect.round_count >= kMinRoundCount && (has_slow_links || repays_handover))
       stragglers[node_id] = suspect.duration;
     if (!is_throttled || !repays_handover) continue;
@@ -103,6 +110,8 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
     stragglers[node_id] = (suspect.duration - elapsed + ProcessorShare::kMeasurementDuration) *
                           (width <= kMaxSmallWidth ? 2 : 1);
   }
+  for (auto& [node_id, duration] : stragglers)
+    duration = std::chrono::round<Duration>(duration / evidence_factor);
   return stragglers;
 }
 

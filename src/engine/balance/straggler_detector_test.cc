@@ -44,6 +44,17 @@ TEST_F(StragglerDetectorTest, ModerateDifferencesAreTolerated) {
   EXPECT_THAT(add_rounds(100, 50ms), IsEmpty());
 }
 
+TEST_F(StragglerDetectorTest, HundredsOfMembersNeedStrongerAndLongerEvidence) {
+  for (NodeId slot = 8; slot < 500; ++slot) {
+    state.add_members()->set_node_id(100 + slot);
+    summary.add_thread_speeds(1000);
+    summary.add_link_milliseconds(10);
+  }
+  summary.set_link_milliseconds(5, 150);
+  summary.set_link_milliseconds(6, 250);
+  EXPECT_THAT(add_rounds(10), ElementsAre(Pair(106, 400ms)));
+}
+
 TEST_F(StragglerDetectorTest, IgnoresTheSpeedOfAnIdleDriver) {
   summary.set_thread_speeds(0, 10);
   summary.set_is_driver_idle(true);

@@ -222,7 +222,8 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .is_solution_known = !solution_keys_.empty(),
                       .has_machines = share_.get_share() && !share_.is_share_empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step(),
-                      .units = node_.get_job(request_.job_id)->units};
+                      .units = node_.get_job(request_.job_id)->units,
+                      .continuations = std::move(selection.continuations)};
   // All nodes have then lost the analysis, and with it the job's own search.
   input.has_started |= !analysis_ && has_removal_snapshot(input.replies);
   std::vector<NodeId> replied_ids;  // A starved node lists no entries.

@@ -15,10 +15,12 @@ namespace {
 constexpr Duration kInviteInterval = std::chrono::seconds(1);
 
 // A malformed reply counts as one without entries.
-void parse_replies(const GatherReplies& replies, InviteReplies& parsed_replies) {
+void parse_replies(const GatherReplies& replies, MemberSelection& selection) {
   for (const auto& [node_id, reply] : replies) {
-    wire::InviteReply& parsed_reply = parsed_replies[node_id];
+    wire::InviteReply& parsed_reply = selection.replies[node_id];
     if (!parsed_reply.ParseFromString(reply.payload)) parsed_reply.Clear();
+    for (wire::StepSpan& span : std::exchange(*parsed_reply.mutable_continuations(), {}))
+      selection.continuations.try_emplace(span.history_id(), std::move(span));
   }
 }
 
@@ -85,6 +87,12 @@ void MemberSelector::invite_missing_members(const std::vector<NodeId>& node_ids,
 void MemberSelector::send_invitation(Invitation invitation) {
   wire::SearchCall call = invite_call_;
   call.mutable_invite()->set_lists_entries(invitation.lists_entries);
+  if (invitation.lists_entries) {
+    Continuations& continuations = invitation.selection.continuations;
+    continuations.merge(collect_continuations(node_.get_job(call.job_id())->log->list_entries()));
+    for (const auto& [span_id, span] : continuations)
+      call.mutable_invite()->add_known_continuation_ids(span_id);
+  }
   if (invitation.checks_links) {
     record_probe("engine.check_links");
     auto& slot_order = *call.mutable_invite()->mutable_link_check_node_ids();
@@ -105,7 +113,7 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     invitation.completion({});
     return;
   }
-  parse_replies(replies, invitation.selection.replies);
+  parse_replies(replies, invitation.selection);
   for (const auto& [node_id, reply] : replies) exclusions_.record_boot_id(node_id, reply.boot_id);
   const std::size_t invited_count = invitation.node_ids.size();
   if (invitation.lists_entries || invitation.checks_links) {

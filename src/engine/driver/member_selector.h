@@ -19,6 +19,7 @@ struct MemberSelection {
   std::vector<wire::MemberId>
       draining_nodes;                // Further nodes, which only hand their log entries over.
   InviteReplies replies;             // Also those of nodes that are not members.
+  Continuations continuations;       // Of the states in `replies`.
   std::set<NodeId> unreachable_ids;  // The link check excluded these for a link to the driver.
 };
 

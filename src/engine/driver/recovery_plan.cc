@@ -292,7 +292,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
 }
 
 struct RestorableState {
-  const wire::SearchState* state = nullptr;
+  wire::SearchState state;
   PlannedReplay replay;
   Resumption resumption;
 };
@@ -303,15 +303,18 @@ std::vector<RestorableState> list_restorable_states(
     const RecoveryInput& input, const std::vector<const wire::InviteReply*>& listings,
     std::uint64_t recovery_count) {
   std::vector<RestorableState> states;
-  for (const wire::SearchState* state : list_states(input)) {
+  for (const wire::SearchState* listed_state : list_states(input)) {
+    const std::optional<wire::SearchState> state =
+        restore_listed_state(*listed_state, input.continuations);
+    if (!state) continue;
     Resumption resumption;
     if (!states.empty()) {
       const RestorableState& newest = states.front();
-      if (state->step() >= newest.state->step() ||
-          get_history_id(*state, state->step()) != get_history_id(*newest.state, state->step()))
+      if (state->step() >= newest.state.step() ||
+          get_history_id(*state, state->step()) != get_history_id(newest.state, state->step()))
         continue;
       const auto loads =
-          std::span(newest.replay.step_loads).first(newest.state->step() - state->step());
+          std::span(newest.replay.step_loads).first(newest.state.step() - state->step());
       resumption.repeated_work = std::reduce(loads.begin(), loads.end());
       if (estimate_cost(resumption) >= estimate_cost(newest.resumption)) break;
     }
@@ -325,7 +328,7 @@ std::vector<RestorableState> list_restorable_states(
       continue;
     }
     resumption.replayed_work = replay->replayed_load;
-    states.push_back({state, std::move(*replay), resumption});
+    states.push_back({*state, std::move(*replay), resumption});
   }
   return states;
 }
@@ -362,14 +365,14 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   std::vector<RestorableState> states =
       list_restorable_states(input, listings, get_sum(plan.counters, kRecoveryCounter));
   if (!states.empty()) {
-    plan.max_delay = choose_max_delay(*states.front().state, input,
+    plan.max_delay = choose_max_delay(states.front().state, input,
                                       compute_replayed_share(states.front().replay));
     if (RestorableState* const chosen = choose_state(states, input, node.tuning)) {
       plan.max_delay = std::max(
           plan.max_delay,
-          choose_rollback_delay(*chosen->state, compute_replayed_share(chosen->replay), input));
-      distribute_replay(*chosen->state, input, node, chosen->replay);
-      complete_plan(*chosen->state, input, std::move(chosen->replay), node, plan);
+          choose_rollback_delay(chosen->state, compute_replayed_share(chosen->replay), input));
+      distribute_replay(chosen->state, input, node, chosen->replay);
+      complete_plan(chosen->state, input, std::move(chosen->replay), node, plan);
       plan_evacuation(input, plan);
       return plan;
     }

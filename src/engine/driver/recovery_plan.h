@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "engine/log/entry_listing.h"
 #include "engine/protocol/round_summary.h"
 #include "engine/replay/unit_history.h"
 #include "engine/resources/attempt_context.h"
@@ -30,6 +31,7 @@ struct RecoveryInput {
   UnitHistory units = {};  // The driver's.
   bool lacks_node = true;  // A node of the configuration has not replied, or is starved.
   bool has_quorum = true;  // Of the nodes that have.
+  Continuations continuations = {};
 };
 
 struct RecoveryPlan {

@@ -186,8 +186,10 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
 
 void SnapshotSchedule::add_directives(const wire::SearchState& state,
                                       wire::RoundSummary& directives) const {
-  // Only a search that spills waits for the disk.
-  const int intervals_per_write_time = has_spilled_ ? 30 : 4;
+  // A search that spills waits for the disk. Any other loses one of its threads to the compression.
+  constexpr int kMaxIntervalsPerWriteTime = 30;
+  const int thread_count = has_spilled_ ? 1 : std::max(static_cast<int>(state.thread_count()), 1);
+  const int intervals_per_write_time = std::max(kMaxIntervalsPerWriteTime / thread_count, 4);
   const Duration interval =
       state.members_size() == 1 ? tuning_.solo_snapshot_interval : tuning_.snapshot_interval;
   const bool is_snapshot_due = environment_.clock->get_time() - snapshot_time_ >=

@@ -6,8 +6,45 @@
 #include "engine/protocol/search_history.h"
 
 namespace neroli {
+namespace {
 
-void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply) {
+void omit_continued_intervals(wire::SearchState& state) {
+  for (wire::StepSpan& span : *state.mutable_step_spans()) {
+    span.set_omits_intervals(!span.continued_intervals().empty());
+    span.clear_continued_intervals();
+  }
+}
+
+}  // namespace
+
+Continuations collect_continuations(const EntryList& entries) {
+  Continuations continuations;
+  for (const EntryPointer& entry : entries) {
+    for (const wire::StepSpan& span : entry->header.state().step_spans()) {
+      if (!span.continued_intervals().empty()) continuations.try_emplace(span.history_id(), span);
+    }
+  }
+  return continuations;
+}
+
+std::optional<wire::SearchState> restore_listed_state(wire::SearchState state,
+                                                      const Continuations& continuations) {
+  for (wire::StepSpan& span : *state.mutable_step_spans()) {
+    if (!span.omits_intervals()) continue;
+    const auto whole_span = continuations.find(span.history_id());
+    if (whole_span == continuations.end()) return std::nullopt;
+    span.clear_omits_intervals();
+    *span.mutable_continued_intervals() = whole_span->second.continued_intervals();
+  }
+  return state;
+}
+
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply,
+                    std::span<const std::uint64_t> known_continuation_ids) {
+  for (auto& [span_id, span] : collect_continuations(entries)) {
+    if (std::ranges::count(known_continuation_ids, span_id) == 0)
+      *reply.add_continuations() = std::move(span);
+  }
   std::uint64_t history_id = 0;
   std::uint64_t attempt_id = 0;
   IntervalDeltaCoder coder;
@@ -20,6 +57,7 @@ void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::In
       *listed.mutable_kept() = coder.encode_next(decode_intervals(header.kept()));
     }
     *listed.mutable_covered() = coder.encode_next(decode_intervals(header.covered()));
+    if (header.has_state()) omit_continued_intervals(*listed.mutable_state());
     listed.clear_expanded_count();
     listed.clear_recovery_count();
     listed.clear_job_digest();

@@ -1,18 +1,32 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "engine/log/log_entry.h"
 #include "engine/protocol/exchange_grid.h"
 
 // A node tells a driver which entries it holds. Consecutive entries are similar, so a listing has
-// only the differences of their IDs and intervals.
+// only the differences of their IDs and intervals. The intervals of a continuation come from all
+// members and are in every later state, so a listing has them at most once, outside its states.
 namespace neroli {
 
 // The logged counts are those of `job_digest`: an analysis leaves entries of several searches.
 // Precondition: `entries` are in the order of descending steps.
-void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply);
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply,
+                    std::span<const std::uint64_t> known_continuation_ids = {});
+
+using Continuations = std::map<std::uint64_t, wire::StepSpan>;  // By history ID.
+
+// Returns the spans with intervals in the states of `entries`.
+Continuations collect_continuations(const EntryList& entries);
+
+// Returns the state that a listing has shortened, or nothing if one of its spans is missing.
+std::optional<wire::SearchState> restore_listed_state(wire::SearchState state,
+                                                      const Continuations& continuations);
 
 struct ListedEntry {
   const wire::EntryHeader* header = nullptr;  // Without the fields below.

@@ -519,8 +519,10 @@ void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
   if (const auto member = members_.find(invite.attempt_id()); member != members_.end())
     member->second->set_listed_entries(entries);
   environment_.compute_executor->submit_short_work(
-      [answer, entries = std::move(entries), job_digest = compute_job_digest(invite)] {
-        encode_listing(entries, job_digest, *answer);
+      [answer, entries = std::move(entries), job_digest = compute_job_digest(invite),
+       known_ids = invite.known_continuation_ids()] {
+        encode_listing(entries, job_digest, *answer,
+                       {known_ids.data(), known_ids.data() + known_ids.size()});
       },
       [this, answer, reply, invite] { check_links(invite, answer, reply); });
 }
