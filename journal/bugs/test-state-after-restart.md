@@ -37,3 +37,6 @@ disk mattered, and a search had fewer than the 11 compactions that a wipe waited
 
 The stages took 625 s (`test`), 863 s (`bugs`), 1,148 s (`asan`), and 1,295 s (`tsan`) followed by 172 s (`aarch64`). `aarch64` now follows `test`.
 The longest GoogleTest, of the move generators, took twice as long as any simulation and started after all of them. It now starts first.
+
+With two of the 70 planted bugs, a search never ended. One seed then took 7 minutes to reach its simulated timeout, in a test of 96 seeds, and another
+had not ended after 13. `plant_bugs.py` now limits each process to 180 s of CPU time, which does not depend on the load.

@@ -7,6 +7,7 @@ Requires an up-to-date build/ with its tests. Changes neither that directory nor
 import argparse
 import json
 import re
+import resource
 import shlex
 import shutil
 import subprocess
@@ -24,6 +25,9 @@ BUGS = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
 # Most bugs fail within one chunk. The seeds of a rarer one run in parallel, so that it is not last.
 SEED_CHUNK_SIZE = 100
 MAX_PROCESSES_PER_BUG = 8
+# Some bugs keep a search from ending, and its simulated timeout then takes many minutes. A process
+# that reaches this limit is killed, and so fails. Without a bug, each needs under a third of it.
+MAX_PROCESS_CPU_SECONDS = 180
 
 
 class UndetectedBugError(Exception):
@@ -131,6 +135,7 @@ def main() -> int:
     if unknown_names := [name for name in arguments.names if name not in BUGS]:
         parser.error(f"planted_bugs.toml has no bug named {unknown_names[0]}")
 
+    resource.setrlimit(resource.RLIMIT_CPU, (MAX_PROCESS_CPU_SECONDS, MAX_PROCESS_CPU_SECONDS))
     names = arguments.names or BUGS
     with ThreadPoolExecutor(arguments.processes) as pool:
         results = list(pool.map(lambda name: detect_bug(name, arguments.max_seed), names))
