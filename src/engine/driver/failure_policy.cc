@@ -28,10 +28,12 @@ bool FailurePolicy::record_progress(std::uint64_t progress) {
   return true;
 }
 
-FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std::uint64_t step) {
+FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure,
+                                              const wire::SearchState& state) {
   if (is_storage_failure(failure)) record_probe("engine.disk_failure");
   if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) {
-    recent_.first_rejected_step = std::min(recent_.first_rejected_step, step);
+    recent_.first_rejected_step = std::min(recent_.first_rejected_step, state.step());
+    rejected_steps_.reject_step(state);
     recent_.has_mismatch = true;
     ++recent_.mismatch_count;
     recent_.mismatch_detail = failure.detail();

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "engine/driver/rejected_steps.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
@@ -28,13 +29,15 @@ class FailurePolicy {
 
   // `progress` is SearchState.progress after a round. Returns true if it is the greatest so far.
   bool record_progress(std::uint64_t progress);
-  // `step` is the last one that the driver has begun.
-  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t step);
+  // state.step is the last one that the driver has begun.
+  FailureResponse handle_failure(const wire::Failure& failure, const wire::SearchState& state);
 
-  // The search must not resume at this step or a later one.
+  // Until it advances, the search must not resume at this step or a later one, in any history.
   [[nodiscard]] std::uint64_t get_first_rejected_step() const {
     return recent_.first_rejected_step;
   }
+  // These remain rejected after the search has advanced.
+  [[nodiscard]] const RejectedSteps& get_rejected_steps() const { return rejected_steps_; }
   // Returns true once after digests have differed. The entries from the next resumed step on can
   // be the cause, so they must not be used again.
   bool take_mismatch() { return std::exchange(recent_.has_mismatch, false); }
@@ -56,6 +59,7 @@ class FailurePolicy {
   const NodeResources& node_;
   std::uint64_t max_progress_ = 0;
   RecentFailures recent_;
+  RejectedSteps rejected_steps_;
   bool has_read_corrupt_data_ = false;  // On the driver, at any progress.
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/algorithm/search_state.h"
+
 namespace neroli {
 namespace {
 
@@ -9,14 +11,18 @@ constexpr std::uint64_t kStep = 77;
 
 class FailurePolicyTest : public ::testing::Test {
  protected:
-  FailurePolicyTest() { node.node_count = 9; }
+  FailurePolicyTest() {
+    node.node_count = 9;
+    state.set_step(kStep);
+  }
 
   FailureResponse handle_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id) {
-    return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"), kStep);
+    return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"), state);
   }
 
   NodeResources node;  // The driver is node 0.
   FailurePolicy policy{node};
+  wire::SearchState state = create_initial_state({});
 };
 
 TEST_F(FailurePolicyTest, RetriesAtOnceAfterProgress) {
@@ -33,6 +39,14 @@ TEST_F(FailurePolicyTest, RejectsTheStepOfADigestMismatchUntilTheSearchAdvances)
   EXPECT_EQ(policy.get_first_rejected_step(), kStep);
   policy.record_progress(1);
   EXPECT_GT(policy.get_first_rejected_step(), kStep);
+}
+
+TEST_F(FailurePolicyTest, RejectsTheHistoryOfADigestMismatchAfterTheSearchHasAdvanced) {
+  handle_failure(wire::FAILURE_CAUSE_CORRUPT, 2, 2);
+  EXPECT_FALSE(policy.get_rejected_steps().is_state_rejected(state));
+  handle_failure(wire::FAILURE_CAUSE_MISMATCH, 4, 4);
+  policy.record_progress(1);
+  EXPECT_TRUE(policy.get_rejected_steps().is_state_rejected(state));
 }
 
 TEST_F(FailurePolicyTest, CountsMismatchesUntilTheSearchPassesItsGreatestProgress) {
@@ -59,9 +73,9 @@ TEST_F(FailurePolicyTest, RequestsDriverChangeIfATraceEntryKeepsGettingLost) {
   for (const std::uint64_t progress : {1, 2}) {
     policy.record_progress(progress);
     for (int count = 1; count < 5; ++count)
-      EXPECT_FALSE(policy.handle_failure(failure, kStep).requests_driver_change);
+      EXPECT_FALSE(policy.handle_failure(failure, state).requests_driver_change);
   }
-  EXPECT_TRUE(policy.handle_failure(failure, kStep).requests_driver_change);
+  EXPECT_TRUE(policy.handle_failure(failure, state).requests_driver_change);
 }
 
 TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {

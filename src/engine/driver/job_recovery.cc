@@ -52,7 +52,7 @@ void JobDriver::recover_from_failure(const wire::Failure& failure) {
   if (!environment_.configuration->contains(failure.suspect_id()))
     add_sum(node_.get_counters(request_.job_id)->pending, kWorkerFailureCounter, 1);
   join_policy_.begin_outage(environment_.clock->get_time());
-  const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
+  const FailureResponse response = failure_policy_.handle_failure(failure, state_);
   if (response.requests_driver_change) request_driver_change();
   schedule_recovery(response.retry_delay);
 
@@ -222,6 +222,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .is_solution_known = !solution_keys_.empty(),
                       .has_machines = share_.get_share() && !share_.is_share_empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step(),
+                      .rejected_steps = failure_policy_.get_rejected_steps(),
                       .units = node_.get_job(request_.job_id)->units,
                       .continuations = std::move(selection.continuations)};
   // All nodes have then lost the analysis, and with it the job's own search.
@@ -282,7 +283,8 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   if (!solution_keys_.empty())
     state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
   if (optimal_solutions_) *state.mutable_optimal_solutions() = *optimal_solutions_;
-  if (failure_policy_.take_mismatch()) {
+  if (failure_policy_.take_mismatch() ||
+      failure_policy_.get_rejected_steps().precedes_rejected_step(state)) {
     branch_history(state, attempt_->id);
     // A checkpoint of this step is not in the new history.
     if (std::max(state.checkpoint_step(), state.pending_checkpoint_step()) == state.step())

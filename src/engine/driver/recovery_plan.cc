@@ -52,6 +52,7 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
       const bool is_fallback = state.representation_kind() == kFallbackKind;
       if (entry.has_state() && state.job_digest() == input.job_digest &&
           state.step() < input.first_rejected_step &&
+          !input.rejected_steps.is_state_rejected(state) &&
           (is_fallback || state.representation_kind() == input.representation_kind)) {
         const bool ends_newest_attempt =
             state.suspension() >= wire::SUSPENSION_BARRIER && state.epoch() + 1 == next_epoch;

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "engine/driver/rejected_steps.h"
 #include "engine/log/entry_listing.h"
 #include "engine/protocol/round_summary.h"
 #include "engine/replay/unit_history.h"
@@ -28,6 +29,7 @@ struct RecoveryInput {
   bool has_machines = false;  // The driver has a share that is not empty.
   // The input of this step and of later ones can be wrong.
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
+  RejectedSteps rejected_steps = {};
   UnitHistory units = {};  // The driver's.
   bool lacks_node = true;  // A node of the configuration has not replied, or is starved.
   bool has_quorum = true;  // Of the nodes that have.

@@ -26,13 +26,15 @@ std::shared_ptr<LogEntry> create_snapshot_of_epoch(std::uint64_t epoch, std::uin
 }
 
 // The attempt of epoch 0 has reached step 9, and that of epoch 1 only step 5.
-RecoveryPlan plan_after_rollback(wire::Suspension suspension, std::uint64_t next_epoch) {
+RecoveryPlan plan_after_rollback(wire::Suspension suspension, std::uint64_t next_epoch,
+                                 const RejectedSteps& rejected_steps = {}) {
   RecoveryInput input{
       .replies = {}, .members = {wire::MemberId()}, .job_digest = compute_job_digest({})};
   encode_listing({create_snapshot_of_epoch(0, 9, wire::SUSPENSION_NONE),
                   create_snapshot_of_epoch(1, 5, suspension)},
                  input.job_digest, input.replies[0]);
   input.replies[0].set_next_epoch(next_epoch);
+  input.rejected_steps = rejected_steps;
   NodeResources node;
   node.memory.thread_count = 1;
   return plan_recovery(input, node);
@@ -49,6 +51,14 @@ TEST(RecoveryPlanTest, FailureAfterARollbackResumesTheGreatestStep) {
   const RecoveryPlan plan = plan_after_rollback(wire::SUSPENSION_NONE, /*next_epoch=*/2);
   EXPECT_EQ(plan.join.value().state().step(), 9);
   EXPECT_TRUE(plan.is_recovery);
+}
+
+TEST(RecoveryPlanTest, FailureAfterARollbackSkipsTheSnapshotOfARejectedStep) {
+  RejectedSteps rejected_steps;
+  rejected_steps.reject_step(create_snapshot_of_epoch(0, 4, wire::SUSPENSION_NONE)->header.state());
+  const RecoveryPlan plan =
+      plan_after_rollback(wire::SUSPENSION_NONE, /*next_epoch=*/2, rejected_steps);
+  EXPECT_EQ(plan.join.value().state().step(), 5);
 }
 
 TEST(RecoveryPlanTest, SuspendedStateOfAnEarlierAttemptHasNoPrecedence) {
