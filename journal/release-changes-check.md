@@ -8,9 +8,14 @@ a protocol or a proof. It found no wrong answer within the fault model.
 | finding | cause | change |
 | --- | --- | --- |
 | The driver ended a healthy attempt as stalled, and counted a recovery. | Since frames are decoded on compute threads, a member's only work can be a frame that waits for one. `is_active` did not count it. | It counts. `OverloadTest.FrameThatWaitsForADecodingThreadIsNoStall` fails without that. |
-| `91020 --combined` went on with a wrong depth, after several vanished runs, which are outside the fault model. | A node was invited before it saw a mismatch, and kept its snapshot of the rejected step. The driver forgets that step once the search advances. A second mismatch then rolled back to that snapshot. | None. The limit in `docs/recovery.md` named only a new driver, and now any later recovery. A driver could remember rejected histories for the whole job. |
+| `91020 --combined` went on with a wrong depth, after several vanished runs, which are outside the fault model. | A node was invited before it saw a mismatch, and kept its snapshot of the rejected step. The driver forgets that step once the search advances. A second mismatch then rolled back to that snapshot. | The driver keeps each rejected step with its history in `RejectedSteps`. At first, only the limit in `docs/recovery.md` was widened, which fixed nothing. |
 
 The second is rare: 561 further seeds with vanished runs passed, as did 463 on `fb8602e1`, which has the same rule for rejected steps.
+
+A rejected input is identified by the history ID of the preceding step, because a rollback changes the ID of the step that it resumes, but not
+its input. A recovery that resumes an earlier step of a rejected history starts a new history, even without a new mismatch. Otherwise a replay
+could use the rejected entries, and the search's own later snapshots would count as rejected. No message changes, so a new driver still knows
+none of these steps.
 
 ## Tests without a finding
 

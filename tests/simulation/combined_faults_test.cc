@@ -36,6 +36,12 @@ TEST(CombinedFaultsTest, SearchesEqualTheReference) {
   EXPECT_EQ(missing_combinations, decltype(missing_combinations)());
 }
 
+// In this seed, a node misses a mismatch, and lists its snapshot again after a later one.
+TEST(CombinedFaultsTest, SecondRollbackDoesNotResumeFromASnapshotOfARejectedStep) {
+  const RepresentationCheck check = check_combined_faults(91020);
+  EXPECT_EQ(check.error + check.difference, "");
+}
+
 // The lost driver's ranges are replayed, so the candidates of the resumed step cannot be compared.
 TEST(CombinedFaultsTest, NewDriverDoesNotResumeFromASavedSnapshotOfARejectedStep) {
   Scenario scenario = create_large_job_scenario(3, 1);
