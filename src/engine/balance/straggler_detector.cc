@@ -25,6 +25,13 @@ constexpr int kHandoverRoundCount = 2;
 // Beyond its tasks, a member is assumed to delay a round by at most this. The rest is the exchange.
 constexpr Duration kMaxIdleDelay = std::chrono::seconds(1);
 
+// Among hundreds of members, some always look slow for seconds, and a handover stops them all.
+// See journal/figures-0.5.0-cluster.md.
+double compute_evidence_factor(std::size_t width) {
+  constexpr double kMaxUnscaledWidth = 100;
+  return std::max(1.0, static_cast<double>(width) / kMaxUnscaledWidth);
+}
+
 // Either argument is 0 if it is unknown.
 bool lacks_processor_time(std::uint64_t percent, std::uint64_t usual_percent) {
   return percent > 0 && 5 * percent < 2 * usual_percent;
@@ -74,10 +81,7 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
   // The ranges of a representation with tables differ in their cost per load.
   const std::uint64_t speed_factor = kSlowdownFactor * (state.table_load() > 0 ? 3 : 1);
 
-  // Among hundreds of members, some always look slow for seconds, and a handover stops them all.
-  // See journal/figures-0.5.0-cluster.md.
-  constexpr double kMaxUnscaledWidth = 100;
-  const double evidence_factor = std::max(1.0, width / kMaxUnscaledWidth);
+  const double evidence_factor = compute_evidence_factor(width);
 
   std::map<NodeId, Duration> stragglers;
   for (int slot = 0; slot < width; ++slot) {
@@ -160,7 +164,8 @@ std::optional<NodeId> StepStragglerDetector::add_progress(
     }
   }
   const auto min_microseconds = static_cast<double>(min_delay / std::chrono::microseconds(1));
-  return slowest_end - other_end > std::max(kHandoverRoundCount * other_end, min_microseconds)
+  return slowest_end - other_end > compute_evidence_factor(members.size()) *
+                                       std::max(kHandoverRoundCount * other_end, min_microseconds)
              ? slowest_id
              : std::nullopt;
 }
