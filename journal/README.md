@@ -33,6 +33,7 @@ describes the current release.
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
 | [Direct frames](direct-frames.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
+| [Tiles at scale](tiles-at-scale.md) | How many bytes does the fifteen puzzle send? |
 | [Job bursts](job-bursts.md) | Why were a hundred jobs slow on 600 machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Search phases](search-phases.md) | How does one engine run several kinds of search? |
@@ -63,6 +64,7 @@ describes the current release.
 | [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
 | [Recovery policy](recovery-policy.md) | Does a job run, move, wait or fail? |
 | [Peer health](peer-health.md) | When is a silent node dead? |
+| [Timeout backoff](timeout-backoff.md) | How does a search advance on a congested network? |
 | [Promise check](promise-check-0.4.0.md) | Do recorded histories under faults keep the promises? |
 | [Replay](replay.md) | How does a failure cost only what it lost? |
 | [Streamed replay](streamed-replay.md), [rented workers](rented-workers.md) | Which recovery is cheapest, and where do copies survive? |
@@ -72,6 +74,7 @@ describes the current release.
 | [Store notes](store-notes.md) | What shows that a store was not rolled back? |
 | [Roles](roles.md), [deletion](deletion.md) | Who sees a job, and how does it leave every file? |
 | [Resizing](resizing.md) | How do the voters change while jobs run? |
+| [Epoch markers](epoch-markers.md) | Can a restored `cluster.toml` form a second cluster? |
 | [One data directory](one-data-directory.md) | Which store does a node start, and which process does a command signal? |
 
 ## Checks
@@ -85,6 +88,8 @@ describes the current release.
 | [Late changes](late-changes-check.md) | Did changes that only their authors had tested hold? |
 | [Privacy](privacy-check.md), [resizes](resize-check.md) | Do roles, deletions and resizes hold under faults? |
 | [Endurance in simulation](endurance-check.md), [on processes](endurance-process-check.md) | Do stops, spills, replays and copies hold together? |
+| [Promises of 0.5.0](promise-check-0.5.0.md), [its last changes](release-changes-check.md) | Do results stay exact where its mechanisms meet? |
+| [Upgrades to 0.5.0](upgrade-check-0.5.0.md) | Do earlier releases upgrade whole, and do their bugs stay fixed? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
 | [Deployment](deployment.md) | How are containers, ARM and the Python client checked? |
 | [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
@@ -101,13 +106,14 @@ describes the current release.
 
 ## Bugs
 
-Each `bugs/*.md` file records one bug of 0.4.0 or 0.4.1: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
+Each `bugs/*.md` file records one bug: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
 its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts of one search could mix their positions.
 
 ## Figures of releases
 
 | entry | content |
 | --- | --- |
+| 0.5.0 on [one machine](figures-0.5.0.md) and on [clusters](figures-0.5.0-cluster.md) | Targets, limits, and where the time goes |
 | [0.4.1](figures-0.4.1.md) | Its cost against 0.4.0 |
 | 0.4.0 on [a cluster](figures-0.4.0-cluster.md) | Targets, predictions and misses |
 | 0.3.0 on [one machine](figures-0.3.0-one-machine.md) and on [a cluster](figures-0.3.0-cluster.md) | Times, targets, misses, and comparisons with other solvers |

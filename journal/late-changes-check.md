@@ -42,6 +42,10 @@ The breach needs no analysis. Six plain searches of such designs took 76 to 89 o
 took 67 of 64 MiB for four under `slide`. heaptrack shows the cause: a `PositionSpace` is not charged to the accountant, and has 1.3 MB of layout for such a board, and under
 `push` 4 MB of `GroupTables` more. Admission grants the first four searches and those that pass the queue whatever their memory.
 
+`cli_limits`, which has three such searches, once reached 66 MiB at a load average of 100. Over 180 runs it peaked at 54 to 62 MiB, and with three
+spinning processes per core at up to 64; 0.4.1 reached 63 when it ran longer. Checking the memory every 5 to 10 ms near a small limit saved 3 MiB on idle cores, but
+nothing on starved ones, so it was dropped.
+
 | option | why it was not built |
 | --- | --- |
 | Share the anchors of alike classes in `GroupTables` | It adds a lookup to the generator's inner loop, and `slide` exceeds the limit without those tables. |
