@@ -87,3 +87,21 @@ tests/faults/run_faults.py random --seed 21 --nodes 5 --workers 2 --memory 96 25
   --workload /tmp/check/walls-21 --large /tmp/check/carry-21 --medium 0 --rounds 2 --fault-seconds 4
 for mode in combined rules aimed; do build/simulate_cluster 7100001 100 --$mode | grep -v ^probe; done
 ```
+
+## The repetition after the last fixes
+
+Another model that had written none of the code repeated the check at 569b74d4, without the simulator, on 16 cores at a load average of about 45 on 32.
+**No run had a violation.** The six new puzzles of seed 91 have 2 to 15 million positions. Their expected fields came from the same program on one node, not from the reference.
+
+| runs | seeds | requests | fault events | complete large jobs | with a recovery |
+| --- | --- | --: | --: | --: | --: |
+| `run_combined.py`, 240 s each, the second with disks of at least 512 MiB | 91, 92 | 8,281 | 443 | 244 | 53 |
+| `run_faults.py random` | 91 | 3,318 | 87 | not counted | not counted |
+| `partition` four times on 3 to 7 nodes, `cut-one-way` and `cut-many-links` | 9101 to 9106 | 1,420 | 12 | 6 | 6 |
+
+No node logged a mismatch, so these runs did not reach the rejected steps. The following verdicts come from reading alone.
+
+| commits | verdict |
+| --- | --- |
+| a31e2809, 8010228a, rejected steps | Sound. Both conditions are false until this driver has seen a mismatch. The filter only removes snapshots, and a branch only makes entries unusable. Each resumption before a rejected step changes the history ID of the step before that one, as does a start at depth 0, so the new snapshots are never rejected by it. A new driver still knows no rejected step. |
+| 569b74d4, stragglers within one step | Sound. It only delays a handover, and changes nothing up to 100 members. Its factor counts the members that have reported progress, which can be fewer than the width. The commit adds no test. |
