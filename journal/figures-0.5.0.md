@@ -69,8 +69,8 @@ Korf's 1 took 0.30, 0.30 and 0.26 s, his 88 0.96, 0.89 and 1.01, the 12×12 lot 
 ## `bench/compare`
 
 Against 0.4.0, the geometric means are 0.88 for time and 0.75 for memory; against 0.4.1, 0.73 and 0.74. Eight cases exceed 1.1 times the time of 0.4.0.
-[The causes](slowdown-against-0.4.0.md) of the six over HTTP are a claim, a further sync, the verification of the result, digests and checkpoints. The two with `--solution-only` were at
-1.06 and 1.03 in an earlier run, and were not profiled.
+[The causes](slowdown-against-0.4.0.md) of those over HTTP are a claim, a further sync, the verification of the result, digests and checkpoints. The two with `--solution-only` were at
+1.06 and 1.03 in an earlier run, and were not profiled. Nor were `sliding-deep` and `untuned-parking-step` on three nodes, the only case over 1.1 against 0.4.1.
 
 Time ratios, with 0.5.0's median and worst seconds from the run against 0.4.0. A case is `solve` on one node with two threads, unless it says otherwise; SO is `--solution-only`.
 
