@@ -103,7 +103,7 @@ The limit is then one pair of machines per depth, whose link carries 50 to 100 M
 - **Retirements cost more than they saved.** Among 500 machines, dozens lose a third of their time to steal at any moment, and `sliding-step-40g` had seven handovers.
   The evidence now scales with the width beyond 100. That left one or two per run, but the hosts differed too, so the gain is not isolated.
   The retirements in wide depths of the second cluster all came from the detector within a step, which was scaled afterward. **That last change has not run on separate machines.**
-- **Local snapshots** took 14% of a one-core member's time, and made every second round 2 to 3 s longer. Their interval now grows with their cost per thread; the share was then 10%.
+- **Disk work** took 14% of a one-core member's time, and local snapshots made every second round 2 to 3 s longer. Their interval now grows with their cost per thread; the share was then 10%.
 
 ## What stands in the way of twice the limit
 
