@@ -45,3 +45,12 @@ grids, fare worse: 16 of 118 now need `--format grid` or a size, among them `ABC
   doubles only its upper bound, and has none for a bounded search.
 - The two analysis tests with a new goal, and the simulated faults with a new setup, keep their assertions.
 - `wait_until_running` accepts `queued` at first, where three assertions required `running` at once. It still rejects an ended job.
+
+## A planted bug that seeds no longer found
+
+`joining_member_looks_ahead` shows only if runs reach a joining member before its join does: in one of over 10,000 seeds now, and in that one only with AVX-512.
+The search for it first met seed 3377, which fails without the bug. There, stores fail before the first job and two stay unreadable, which is the first known issue.
+Seed 16430 also fails without it, with repeated work and `recoveries=0`. Neither has a wrong result, and both remain open.
+
+Aimed scenarios with late joins did not produce the mismatch either. `plan_sealed_lookahead` now checks its precondition, and `JoiningMemberTest` reaches it,
+so the bug is detected by that check and no longer by its effect. This change has had no second reader.

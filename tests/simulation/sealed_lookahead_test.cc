@@ -79,6 +79,26 @@ TEST_P(SealedLookaheadTest, EndsWithItsPhase) {
   EXPECT_EQ(job.wait_for_end(0).outcome.value().result, expected_result);
 }
 
+// A member that joins has no input map, so it does not know the sources of its bands.
+TEST(JoiningMemberTest, RunsNoSealedLookahead) {
+  Scenario scenario = create_large_job_scenario(9, 1);
+  scenario.options.work_duration = {10us, 20ms, 0.2, 200ms};
+  scenario.tuning.slot_cost = 0;
+  scenario.tuning.conversion_depth = 2;
+  scenario.tuning.has_small_bands = true;
+  scenario.tuning.min_lookahead_key_count = 1;
+  RunningJob job(scenario, kEarlyConversionDepth);
+  for (NodeId node_id = 5; node_id < 9; ++node_id) job.simulator.crash_node(node_id);
+  for (NodeId node_id = 5; node_id < 9; ++node_id) {
+    job.wait_for_depth(0, std::size_t{8} * (node_id - 2));
+    job.simulator.start_node(node_id);
+  }
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.add_members"), 0);
+  EXPECT_GT(job.count_probes(kLookaheadProbe), 0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SealedLookaheadTest, ::testing::Values(4, 7, 9));
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/round/member_table.h"
@@ -90,6 +91,8 @@ std::shared_ptr<RoundInput> MemberTable::create_lookahead_input() const {
 }
 
 void MemberTable::plan_sealed_lookahead(RoundPlan& plan) {
+  CHECK(slot_ < partition_plan_.input_width, "slot={} has just joined, and has no input map",
+        slot_);
   // The next round waits for the running tasks, and each task reads the indices of all candidates.
   constexpr std::uint64_t kTasksPerLookaheadStep = 3;
   constexpr std::uint64_t kMaxTaskLoadRatio = 4;
