@@ -54,3 +54,9 @@ Seed 16430 also fails without it, with repeated work and `recoveries=0`. Neither
 
 Aimed scenarios with late joins did not produce the mismatch either. `plan_sealed_lookahead` now checks its precondition, and `JoiningMemberTest` reaches it,
 so the bug is detected by that check and no longer by its effect. This change has had no second reader.
+
+## A minority's loss started a search again
+
+`faults_large_lose-minority_positions` failed once with a restart at depth 0, after four of nine nodes, three of them adjacent, were destroyed. The log does not say why. The likely
+cause is that both copies of a checkpoint's part were lost, and that over two thirds of the work needed a replay, so that a new start was estimated to be cheaper.
+That choice now requires the loss of half of the members. It can cost up to half of the lost search's time. The failure was not reproduced, and the change has had no second reader.

@@ -342,7 +342,10 @@ RestorableState* choose_state(std::vector<RestorableState>& states, const Recove
   std::vector<Resumption> resumptions;
   std::ranges::transform(states, std::back_inserter(resumptions), &RestorableState::resumption);
   // The loads before a checkpoint are only guessed, because their output entries can be gone.
-  if (const PlannedReplay& replay = states.front().replay; replay.checkpoint_step == 0)
+  // The loss of a minority of the members never discards a search that can be replayed.
+  const bool keeps_majority = 2 * input.members.size() > states.front().state.width();
+  if (const PlannedReplay& replay = states.front().replay;
+      replay.checkpoint_step == 0 && !keeps_majority)
     resumptions.push_back({.repeated_work = replay.total_load});
   const std::size_t index = choose_resumption(resumptions, tuning.min_repetition_saving);
   if (index > 0) record_probe("engine.repeat_instead_of_replay");
