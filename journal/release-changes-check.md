@@ -60,3 +60,9 @@ so the bug is detected by that check and no longer by its effect. This change ha
 `faults_large_lose-minority_positions` failed once with a restart at depth 0, after four of nine nodes, three of them adjacent, were destroyed. The log does not say why. The likely
 cause is that both copies of a checkpoint's part were lost, and that over two thirds of the work needed a replay, so that a new start was estimated to be cheaper.
 That choice now requires the loss of half of the members. It can cost up to half of the lost search's time. The failure was not reproduced, and the change has had no second reader.
+
+## Open: a restart under wipes on nine nodes
+
+`faults_large_wipe-periodically_positions` accepts repeated work as a known violation, but since 0.4.1 no longer a restart. It failed at b711a7ac, beside the sanitizers' builds, after
+passing twice that day. Its result was exact, after 220 recoveries in 529 s. At depth 115 no checkpoint was whole any more; three replays of over 95% of the work
+were each ended by the next wipe, and the search started again. The copies are probably replaced more slowly than they are wiped. Neither the engine nor the test has changed for it.
