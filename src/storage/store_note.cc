@@ -31,8 +31,10 @@ struct NoteHeader {
 };
 
 // Only a thread that possesses a key may read it, and systemd gives a service no such keyring.
+// Later threads share the process keyring. After a thread keyring, each would get one of its own,
+// and each keyring counts toward the user's quota.
 void possess_user_keyring() {
-  ::syscall(SYS_keyctl, KEYCTL_LINK, KEY_SPEC_USER_KEYRING, KEY_SPEC_THREAD_KEYRING);
+  ::syscall(SYS_keyctl, KEYCTL_LINK, KEY_SPEC_USER_KEYRING, KEY_SPEC_PROCESS_KEYRING);
 }
 
 // `operation` is KEYCTL_READ or KEYCTL_DESCRIBE. Returns no bytes on an error.

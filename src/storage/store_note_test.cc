@@ -8,6 +8,9 @@
 #include <unistd.h>
 
 #include <functional>
+#include <latch>
+#include <thread>
+#include <vector>
 
 namespace neroli {
 namespace {
@@ -68,6 +71,22 @@ TEST(StoreNoteTest, AnotherUserHasItsOwnNotesAndEvictsTheOldest) {
     return stopped_note.read_bytes().empty() && running_note.read_bytes() == "running";
   }));
   EXPECT_EQ(note.read_bytes(), "root");
+}
+
+TEST(StoreNoteTest, LaterThreadsTakeNothingOfTheQuota) {
+  if (getuid() != 0) GTEST_SKIP() << "only root can change its user ID";
+  constexpr uid_t kUnusedUserId = 61'235;
+  constexpr int kThreadCount = 250;  // The default quota is 200 keys.
+  EXPECT_TRUE(run_in_service(kUnusedUserId, [name = create_note_name(4)] {
+    StoreNote note(name, "/data");
+    if (!note.read_bytes().empty()) return false;
+    std::latch write_end(1);
+    std::vector<std::jthread> threads(kThreadCount);
+    for (std::jthread& thread : threads) thread = std::jthread([&] { write_end.wait(); });
+    note.write_bytes("content");
+    write_end.count_down();
+    return note.read_bytes() == "content";
+  }));
 }
 
 }  // namespace
