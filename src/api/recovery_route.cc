@@ -27,7 +27,7 @@ void serve_cluster_recovery(JobService& service, const ApiCallPointer& call) {
   std::vector<NodeId> remaining_ids = configuration->get_node_ids();
   std::erase_if(remaining_ids, [&](NodeId id) { return node_ids.contains(id); });
   if (node_ids.empty() || !configuration->is_quorum(remaining_ids)) throw create_error();
-  service.recover_without_nodes(node_ids);
+  service.recover_without_nodes(node_ids, /*may_bootstrap=*/false);
   call->respond(create_json_response(200, {{"without", node_ids}}));
 }
 

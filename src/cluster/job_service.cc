@@ -311,8 +311,8 @@ class ReplicatedJobService final : public JobService {
 
   [[nodiscard]] JobMetrics get_metrics() const override { return metrics_; }
 
-  void recover_without_nodes(std::set<NodeId> node_ids) override {
-    catch_up_.recover_without_nodes(std::move(node_ids));
+  void recover_without_nodes(std::set<NodeId> node_ids, bool may_bootstrap) override {
+    catch_up_.recover_without_nodes(std::move(node_ids), may_bootstrap);
   }
 
   void advance_resize(std::uint32_t epoch, std::vector<ConfiguredNode> target_nodes,

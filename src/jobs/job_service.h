@@ -114,6 +114,7 @@ struct JobMetrics {
   std::uint64_t unfinished_job_count = 0;  // Queued or running anywhere.
   std::uint64_t quarantined_job_count = 0;
   std::uint64_t running_search_count = 0;  // Driven by this node.
+  bool has_empty_majority = false;         // The catch-up waits for the operator because of it.
   // Counters of this node since its start.
   std::uint64_t jobs_submitted = 0;
   std::uint64_t results_reused = 0;
@@ -220,8 +221,9 @@ class JobService : public JobAccess {
   [[nodiscard]] virtual bool is_healthy() const = 0;
   [[nodiscard]] virtual ClusterStatus get_cluster_status() const = 0;
   [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
-  // Lets a catch-up that is due now finish without the absent `node_ids`. Later ones need them.
-  virtual void recover_without_nodes(std::set<NodeId> node_ids) = 0;
+  // Lets a catch-up that is due now finish without the absent `node_ids`, whatever the other stores
+  // lack. With `may_bootstrap`, all of them may be empty. It has no effect on later catch-ups.
+  virtual void recover_without_nodes(std::set<NodeId> node_ids, bool may_bootstrap) = 0;
 
   // If the cluster is in `epoch`, tries to take one step toward a stable configuration of
   // `target_nodes`. In any case, passes a configuration that is committed and was the newest one

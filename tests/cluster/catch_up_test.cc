@@ -51,7 +51,8 @@ class CatchUpTest : public testing::Test {
   }
 
   void recover_without_node_0() {
-    for (const NodeId node : {1, 2}) cluster_.get_service(node).recover_without_nodes({0});
+    for (const NodeId node : {1, 2})
+      cluster_.get_service(node).recover_without_nodes({0}, /*may_bootstrap=*/false);
   }
 
   bool wait_for_health(NodeId node, Duration timeout) {
@@ -244,7 +245,7 @@ TEST_F(CatchUpTest, RecoveryAppliesOnce) {
 TEST_F(CatchUpTest, RecoveryExpires) {
   const std::string id = solve_without_node_2_and_stop();
   start_after_reboot({1});
-  cluster_.get_service(1).recover_without_nodes({0});
+  cluster_.get_service(1).recover_without_nodes({0}, /*may_bootstrap=*/false);
   cluster_.simulator.run_for(30s);
   start_after_reboot({2});
   expect_wait_for_node_0(id);

@@ -74,7 +74,7 @@ void FaultInjector::recover_without_faulty_nodes() {
   for (const NodeId node_id : list_nodes_except(cluster_.get_node_count(), omitted_nodes_)) {
     if (!cluster_.is_responsive(node_id)) continue;
     cluster_.get_service(node_id).recover_without_nodes(
-        {omitted_nodes_.begin(), omitted_nodes_.end()});
+        {omitted_nodes_.begin(), omitted_nodes_.end()}, /*may_bootstrap=*/false);
   }
 }
 

@@ -68,7 +68,7 @@ bool CatchUp::is_fenced() const {
                                      context_.environment.clock->get_time() < fence_end_time_);
 }
 
-void CatchUp::recover_without_nodes(std::set<NodeId> node_ids) {
+void CatchUp::recover_without_nodes(std::set<NodeId> node_ids, bool /*may_bootstrap*/) {
   if (context_.replica.is_caught_up()) return;
   spdlog::warn("the operator has ended the wait for node {}", fmt::join(node_ids, ", "));
   omitted_ids_ = std::move(node_ids);

@@ -30,7 +30,7 @@ class CatchUp {
   void update_attempt();
   // Unless the replica has caught up, the replica queries of the next 30 s need not reach
   // `node_ids`. That ends with the catch-up, because those nodes can then return and store jobs.
-  void recover_without_nodes(std::set<NodeId> node_ids);
+  void recover_without_nodes(std::set<NodeId> node_ids, bool may_bootstrap);
 
  private:
   struct Attempt {

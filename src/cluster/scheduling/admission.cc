@@ -94,7 +94,8 @@ ServiceError create_unavailable_error(const RecordContext& context) {
           : "has not caught up with the cluster";
   return {ServiceErrorCode::kUnavailable,
           fmt::format("node {} {}{}", environment.node_id, cause,
-                      format_awaited_nodes(list_awaited_nodes(context)))};
+                      format_start_advice(list_awaited_nodes(context),
+                                          context.metrics.has_empty_majority))};
 }
 
 void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
