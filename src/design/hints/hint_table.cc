@@ -36,10 +36,7 @@ std::string format_board(const Puzzle& puzzle, const PieceAnchors& anchors) {
 }
 
 HintBuilder::HintBuilder(const Puzzle& puzzle, const PositionSpace& space)
-    : puzzle_(puzzle),
-      space_(space),
-      generator_(space.create_move_generator()),
-      scalar_generator_(puzzle) {}
+    : puzzle_(puzzle), space_(space), scanner_(space), scalar_generator_(puzzle) {}
 
 Hint HintBuilder::build_hint(std::span<const KeyWord> key, std::optional<std::uint64_t> moves_left,
                              std::span<const KeyWord> preferred_keys,
@@ -47,19 +44,18 @@ Hint HintBuilder::build_hint(std::span<const KeyWord> key, std::optional<std::ui
   PieceAnchors anchors = assign_labels(puzzle_, space_.decode_key(key));
   Hint hint{format_board(puzzle_, anchors), moves_left, std::nullopt};
   if (moves_left.value_or(0) == 0) return hint;
-  const std::span<const KeyWord> successors = generator_->expand_keys(key).successors;
-  neighbors_.clear();
+  std::vector<KeyWord> neighbors;
   for (const std::span<const KeyWord> candidates : {preferred_keys, nearer_keys}) {
-    for (std::size_t offset = 0; offset < successors.size(); offset += key.size()) {
-      const auto successor = successors.subspan(offset, key.size());
-      if (find_key_index(candidates, successor))
-        neighbors_.insert(neighbors_.end(), successor.begin(), successor.end());
-    }
-    if (!neighbors_.empty()) break;
+    if (!neighbors.empty() || candidates.empty()) continue;
+    scanner_.visit_neighbors(key, [&](std::span<const KeyWord> successors) {
+      for (; !successors.empty(); successors = successors.subspan(key.size())) {
+        if (find_key_index(candidates, successors.first(key.size())))
+          append_keys(neighbors, successors.first(key.size()));
+      }
+    });
   }
-  CHECK(!neighbors_.empty(), "none of {} successors is nearer to a goal",
-        successors.size() / key.size());
-  const Position destination = space_.decode_key(space_.find_smallest_position(neighbors_));
+  CHECK(!neighbors.empty(), "no successor is nearer to a goal, moves_left={}", *moves_left);
+  const Position destination = space_.decode_key(space_.find_smallest_position(neighbors));
   hint.next_move =
       format_card_move(puzzle_, derive_move(puzzle_, scalar_generator_, anchors, destination));
   return hint;

@@ -2,14 +2,13 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 
 #include "puzzle/position.h"
 #include "puzzle/scalar_generator.h"
-#include "search/moves/position_space.h"
+#include "search/moves/neighbor_scanner.h"
 
 namespace neroli {
 
@@ -39,9 +38,8 @@ class HintBuilder {
  private:
   const Puzzle& puzzle_;
   const PositionSpace& space_;
-  std::unique_ptr<MoveGenerator> generator_;
+  NeighborScanner scanner_;
   ScalarGenerator scalar_generator_;
-  std::vector<KeyWord> neighbors_;
 };
 
 // Visits each reachable position once. Memory is linear in the goal positions and the widest depth.

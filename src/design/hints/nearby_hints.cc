@@ -1,7 +1,6 @@
 #include "design/hints/nearby_hints.h"
 
 #include <algorithm>
-#include <iterator>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -23,7 +22,7 @@ class NearbySearch {
   NearbySearch(const Puzzle& puzzle, const NearbyHintLimits& limits, const ParallelContext& threads)
       : limits_(limits),
         space_(create_position_space(puzzle)),
-        generator_(space_->create_move_generator()),
+        scanner_(*space_),
         word_count_(space_->get_key_word_count()),
         search_(puzzle, space_, limits.memory_accountant, threads, limits.representation),
         hint_builder_(puzzle, *space_) {}
@@ -66,15 +65,14 @@ class NearbySearch {
   // until it returns false.
   void visit_new_neighbors(std::span<const KeyWord> keys, const Keys& known_keys,
                            const std::function<bool(Keys)>& visit) {
-    constexpr std::size_t kPartWordCount = std::size_t{8} << 20;
-    const std::size_t batch_size = generator_->get_max_batch_size() * word_count_;
-    Keys neighbors;
-    for (std::size_t offset = 0; offset < keys.size(); offset += batch_size) {
-      const auto batch = keys.subspan(offset, std::min(batch_size, keys.size() - offset));
-      std::ranges::copy(generator_->expand_keys(batch).successors, std::back_inserter(neighbors));
-      if (neighbors.size() < kPartWordCount && offset + batch_size < keys.size()) continue;
-      const Keys outer_keys = subtract_keys(sorter_.sort_unique_keys(neighbors), keys, word_count_);
-      neighbors.clear();
+    constexpr std::uint64_t kMaxPartBytes = std::uint64_t{64} << 20;
+    // A part is sorted, and copied several times.
+    const std::size_t part_word_count =
+        std::min(kMaxPartBytes, limits_.memory_accountant.get_capacity_bytes() / 16) /
+        sizeof(KeyWord);
+    for (NeighborCursor cursor; cursor.word_count < keys.size();) {
+      const Keys outer_keys =
+          subtract_keys(scanner_.take_neighbors(keys, cursor, part_word_count), keys, word_count_);
       if (!visit(subtract_keys(outer_keys, known_keys, word_count_))) return;
     }
   }
@@ -140,7 +138,7 @@ class NearbySearch {
 
   const NearbyHintLimits& limits_;
   std::shared_ptr<const PositionSpace> space_;
-  std::unique_ptr<MoveGenerator> generator_;
+  NeighborScanner scanner_;
   std::size_t word_count_;
   KeySorter sorter_{word_count_};
   RetainedSearch search_;

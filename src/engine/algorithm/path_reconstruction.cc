@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "base/probe.h"
 #include "search/keys/key_set.h"
@@ -18,8 +19,6 @@ namespace {
 // The memory for unsorted neighbors, for sorting them and for the query, counted in distance
 // layers.
 constexpr std::uint64_t kScratchDistanceLayerCount = 6;
-// A batch of keys is small enough that its neighbors overfill a distance layer only a little.
-constexpr std::size_t kDistanceLayerWordsPerBatchWord = 256;
 // A typical outward search has fewer successors.
 constexpr std::uint64_t kTypicalSuccessorCount = 1 << 20;
 // The cost of a query to other nodes, and of one position of a local depth, in successors.
@@ -32,7 +31,7 @@ PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> spac
                                        const wire::SearchState& state, TraceLimits limits,
                                        const Reduction* reduction)
     : space_(std::move(space)),
-      generator_(space_->create_move_generator()),
+      scanner_(*space_, limits.stop_token),
       key_word_count_(space_->get_key_word_count()),
       sorter_(key_word_count_),
       limits_(std::move(limits)),
@@ -73,42 +72,6 @@ std::uint64_t PathReconstruction::get_max_local_position_count() const {
          key_word_count_;
 }
 
-std::vector<KeyWord> PathReconstruction::take_neighbors(std::span<const KeyWord>& keys) {
-  constexpr std::size_t kMinUnsortedWordCount = 32 << 10;
-  const std::size_t max_word_count = get_max_distance_layer_word_count();
-  const std::size_t batch_size =
-      std::clamp<std::size_t>(max_word_count / kDistanceLayerWordsPerBatchWord / key_word_count_, 1,
-                              generator_->get_max_batch_size());
-  std::vector<KeyWord> neighbors;
-  // Most neighbors are duplicates, so they are removed whenever the array has doubled.
-  do {
-    const std::size_t sort_size =
-        std::min(max_word_count, 2 * neighbors.size() + kMinUnsortedWordCount);
-    do {
-      const std::size_t size = std::min(keys.size(), batch_size * key_word_count_);
-      if (limits_.stop_token.stop_requested()) throw TaskStoppedError();
-      const std::span<const KeyWord> successors =
-          generator_->expand_keys(keys.first(size)).successors;
-      successor_count_ += successors.size() / key_word_count_;
-      append_keys(neighbors, successors);
-      keys = keys.subspan(size);
-    } while (!keys.empty() && neighbors.size() < sort_size);
-    remove_duplicates(neighbors);
-  } while (!keys.empty() && 4 * neighbors.size() < 3 * max_word_count);
-  return neighbors;
-}
-
-// Returns the `candidates` that are one move from any of `keys`.
-std::vector<KeyWord> PathReconstruction::select_neighbors(std::span<const KeyWord> keys,
-                                                          std::span<const KeyWord> candidates) {
-  std::vector<KeyWord> selected;
-  while (!keys.empty()) {
-    append_keys(selected, intersect_keys(take_neighbors(keys), candidates, key_word_count_));
-    remove_duplicates(selected);
-  }
-  return selected;
-}
-
 // The MemoryPlan covers one trace, but a node can run many.
 void PathReconstruction::update_reservation() {
   std::size_t word_count = 0;
@@ -133,17 +96,20 @@ void PathReconstruction::compute_local_depths() {
   local_depth_bytes_ = search.get_position_count() * key_word_count_ * sizeof(KeyWord);
   layers_.clear();
   distance_layers_.clear();
+  predecessor_.clear();
   whole_marks_.clear();
 }
 
 void PathReconstruction::enforce_successor_limit() {
   if (get_radius() <= limits_.max_unlimited_radius) return;
-  const bool exceeds_limit = successor_count_ > limits_.max_successor_count;
-  if (!has_tried_local_depths_ && (exceeds_limit || successor_count_ > kTypicalSuccessorCount)) {
+  const std::uint64_t successor_count =
+      scanner_.get_successor_count() - first_successor_count_ + (remote_query_count_ * kQueryCost);
+  const bool exceeds_limit = successor_count > limits_.max_successor_count;
+  if (!has_tried_local_depths_ && (exceeds_limit || successor_count > kTypicalSuccessorCount)) {
     const auto counts =
         std::span(depth_histogram_).first(std::min(depth_, depth_histogram_.size()));
     const std::uint64_t position_count = std::reduce(counts.begin(), counts.end());
-    if (exceeds_limit || successor_count_ / kLocalPositionCost > position_count) {
+    if (exceeds_limit || successor_count / kLocalPositionCost > position_count) {
       has_tried_local_depths_ = true;
       if (position_count <= get_max_local_position_count()) compute_local_depths();
     }
@@ -155,17 +121,26 @@ void PathReconstruction::enforce_successor_limit() {
 // path to the retained depth, so they cost time but get no mark.
 void PathReconstruction::push_distance_layer() {
   DistanceLayer& inner = distance_layers_.back();
-  std::span<const KeyWord> unexpanded_keys =
-      std::span(inner.keys).subspan(inner.expanded_word_count);
-  DistanceLayer outer{subtract_keys(take_neighbors(unexpanded_keys), inner.keys, key_word_count_)};
+  if (layers_.empty() && get_radius() == 1) {
+    // The depth is in memory, so the neighbors need not be.
+    const Key start_key = space_->get_start_key();
+    std::vector<KeyWord> keys = scanner_.select_neighbors(
+        origin_, local_depths_.empty() ? start_key : local_depths_[depth_ - 1]);
+    inner.cursor = {inner.keys.size()};
+    distance_layers_.push_back({.keys = {}, .marked_keys = std::move(keys)});
+    return;
+  }
+  const bool is_first_part = inner.cursor.is_at_start();
+  DistanceLayer outer{subtract_keys(
+      scanner_.take_neighbors(inner.keys, inner.cursor, get_max_distance_layer_word_count()),
+      inner.keys, key_word_count_)};
   if (distance_layers_.size() >= 2) {
     outer.keys = subtract_keys(outer.keys, distance_layers_[distance_layers_.size() - 2].keys,
                                key_word_count_);
   }
   outer.keys.shrink_to_fit();
-  outer.is_whole = inner.is_whole && inner.expanded_word_count == 0 && unexpanded_keys.empty();
+  outer.is_whole = inner.is_whole && is_first_part && inner.cursor.word_count == inner.keys.size();
   if (!outer.is_whole) record_probe("engine.trace_in_parts");
-  inner.expanded_word_count = inner.keys.size() - unexpanded_keys.size();
   distance_layers_.push_back(std::move(outer));
   update_reservation();
 }
@@ -174,23 +149,40 @@ void PathReconstruction::pop_distance_layer() {
   DistanceLayer outer = std::move(distance_layers_.back());
   distance_layers_.pop_back();
   DistanceLayer& inner = distance_layers_.back();
-  append_keys(inner.marked_keys, select_neighbors(outer.marked_keys, inner.keys));
+  if (distance_layers_.size() == 1) {
+    if (!outer.marked_keys.empty()) inner.marked_keys = origin_;
+    append_keys(outer.marked_keys, predecessor_);
+    predecessor_ = choose_predecessor(outer.marked_keys);
+    return;
+  }
+  append_keys(inner.marked_keys, scanner_.select_neighbors(outer.marked_keys, inner.keys));
   remove_duplicates(inner.marked_keys);
   inner.marked_keys.shrink_to_fit();
   if (outer.is_whole) whole_marks_.push_back(std::move(outer.marked_keys));
 }
 
-bool PathReconstruction::extend_delayed_path(std::span<const KeyWord> predecessors) {
+Key PathReconstruction::choose_predecessor(std::span<const KeyWord> keys) const {
+  std::vector<KeyWord> entrance_keys;
+  if (reduction_ != nullptr) {
+    const CellIndex entrance = reduction_->find_anchor(space_->decode_key(path_.back()))->entrance;
+    for (; !keys.empty(); keys = keys.subspan(key_word_count_)) {
+      const std::span<const KeyWord> key = keys.first(key_word_count_);
+      if (space_->decode_key(key)[reduction_->piece_index] == entrance)
+        append_keys(entrance_keys, key);
+    }
+    keys = entrance_keys;
+  }
+  return keys.empty() ? Key() : space_->find_smallest_position(keys);
+}
+
+bool PathReconstruction::extend_delayed_path(const Key& predecessor) {
   const std::size_t piece_index = reduction_->piece_index;
   Position position = space_->decode_key(path_.back());
-  const CellIndex entrance = reduction_->find_anchor(position)->entrance;
   std::optional<Position> smallest;
-  for (; !predecessors.empty(); predecessors = predecessors.subspan(key_word_count_)) {
-    Position other = space_->decode_key(predecessors.first(key_word_count_));
-    if (other[piece_index] == entrance && (!smallest || other < *smallest))
-      smallest = std::move(other);
+  if (!predecessor.empty()) {
+    smallest = space_->decode_key(predecessor);
+    origin_ = predecessor;
   }
-  if (smallest) origin_ = space_->encode_position(*smallest);
   while (reduction_->get_delay(position) > 0) {
     if (smallest) (*smallest)[piece_index] = position[piece_index];
     position[piece_index] = reduction_->find_anchor(position)->predecessor;
@@ -205,24 +197,26 @@ bool PathReconstruction::extend_delayed_path(std::span<const KeyWord> predecesso
   return false;
 }
 
-// The neighbors of one position are always a whole distance layer, so the path grows by at least
-// one move.
 void PathReconstruction::extend_path() {
   if (distance_layers_.front().marked_keys.empty()) {
     throw CorruptDataError(
         fmt::format("no path from depth={} to depth={}", depth_, depth_ - get_radius()));
   }
   distance_layers_.clear();
-  for (; !whole_marks_.empty(); whole_marks_.pop_back(), --depth_) {
-    const std::vector<KeyWord> predecessors = select_neighbors(origin_, whole_marks_.back());
+  for (Key predecessor = std::exchange(predecessor_, {});; whole_marks_.pop_back()) {
     if (reduction_ == nullptr) {
-      origin_ = path_.emplace_back(space_->find_smallest_position(predecessors));
-    } else if (!extend_delayed_path(predecessors)) {
+      CHECK(!predecessor.empty(), "a marked position of depth={} has no marked neighbor", depth_);
+      origin_ = path_.emplace_back(std::move(predecessor));
+    } else if (!extend_delayed_path(predecessor)) {
       break;
     }
+    --depth_;
+    if (whole_marks_.empty()) break;
+    predecessor = choose_predecessor(scanner_.select_neighbors(origin_, whole_marks_.back()));
   }
   whole_marks_.clear();
-  successor_count_ = 0;
+  first_successor_count_ = scanner_.get_successor_count();
+  remote_query_count_ = 0;
   has_tried_local_depths_ = false;
   if (!layers_.empty() && get_radius() == 0) layers_.pop_back();
 }
@@ -232,13 +226,10 @@ std::span<const KeyWord> PathReconstruction::prepare_query() {
     enforce_successor_limit();
     if (distance_layers_.empty()) distance_layers_.push_back({origin_});
     const DistanceLayer& distance_layer = distance_layers_.back();
-    if (distance_layer.expanded_word_count == distance_layer.keys.size()) {
+    if (distance_layer.cursor.word_count == distance_layer.keys.size()) {
       distance_layers_.size() > 1 ? pop_distance_layer() : extend_path();
     } else if (distance_layers_.size() <= get_radius()) {
       push_distance_layer();
-    } else if (!local_depths_.empty()) {
-      apply_query_result(
-          intersect_keys(distance_layer.keys, local_depths_[depth_ - 1], key_word_count_));
     } else if (layers_.empty()) {
       apply_query_result(space_->get_start_key());
     } else {
@@ -248,13 +239,13 @@ std::span<const KeyWord> PathReconstruction::prepare_query() {
   return {};
 }
 
-void PathReconstruction::record_remote_query() { successor_count_ += kQueryCost; }
+void PathReconstruction::record_remote_query() { ++remote_query_count_; }
 
 void PathReconstruction::apply_query_result(std::vector<KeyWord> found_keys) {
   DistanceLayer& distance_layer = distance_layers_.back();
   remove_duplicates(found_keys);
   distance_layer.marked_keys = intersect_keys(found_keys, distance_layer.keys, key_word_count_);
-  distance_layer.expanded_word_count = distance_layer.keys.size();
+  distance_layer.cursor = {distance_layer.keys.size()};
 }
 
 std::vector<KeyWord> PathReconstruction::list_solution_keys() const {

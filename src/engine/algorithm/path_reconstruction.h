@@ -10,7 +10,7 @@
 #include "base/memory_accountant.h"
 #include "engine/protocol/engine.pb.h"
 #include "search/keys/key_sorter.h"
-#include "search/moves/position_space.h"
+#include "search/moves/neighbor_scanner.h"
 
 namespace neroli {
 
@@ -39,7 +39,8 @@ class TraceLimitError : public std::runtime_error {
 // on such a path, and those include every neighbor that the canonical rule chooses among.
 //
 // A distance whose positions exceed their share of the memory is searched in parts, depth first,
-// with one query per part. The path then advances only as far as the marks are complete.
+// with one query per part. The path then advances only as far as the marks are complete, but by at
+// least one move, because the smallest mark of distance 1 is kept across its parts.
 //
 // Behind a bottleneck, far more positions can surround x than the search has visited. If the depths
 // below d fit in memory, the trace then computes them again, and continues with k = 1.
@@ -71,7 +72,7 @@ class PathReconstruction {
   struct DistanceLayer {
     std::vector<KeyWord> keys;
     bool is_whole = true;
-    std::size_t expanded_word_count = 0;
+    NeighborCursor cursor = {};
     std::vector<KeyWord> marked_keys = {};
   };
 
@@ -80,24 +81,21 @@ class PathReconstruction {
   [[nodiscard]] std::uint64_t get_radius() const;
   [[nodiscard]] std::size_t get_max_distance_layer_word_count() const;
   [[nodiscard]] std::uint64_t get_max_local_position_count() const;
-  // Removes keys from the front of `keys` until their neighbors fill a distance layer, and returns
-  // those.
-  std::vector<KeyWord> take_neighbors(std::span<const KeyWord>& keys);
-  std::vector<KeyWord> select_neighbors(std::span<const KeyWord> keys,
-                                        std::span<const KeyWord> candidates);
   void update_reservation();
   // Fills local_depths_ unless they exceed the memory.
   void compute_local_depths();
   void enforce_successor_limit();
   void push_distance_layer();
   void pop_distance_layer();
-  // Appends the moves of the reduced piece that precede every move of another piece to one of the
-  // `predecessors` of origin_. Returns true if such a move follows, and false if the delay is 0.
-  bool extend_delayed_path(std::span<const KeyWord> predecessors);
+  // Returns the smallest of `keys` that can precede origin_ on the path, or an empty key.
+  [[nodiscard]] Key choose_predecessor(std::span<const KeyWord> keys) const;
+  // Appends the moves of the reduced piece that precede the move of another piece to `predecessor`,
+  // which can be empty. Returns true if that move follows, and false if the delay is 0.
+  bool extend_delayed_path(const Key& predecessor);
   void extend_path();
 
   std::shared_ptr<const PositionSpace> space_;
-  std::unique_ptr<MoveGenerator> generator_;
+  NeighborScanner scanner_;
   std::size_t key_word_count_;
   KeySorter sorter_;
   TraceLimits limits_;
@@ -109,12 +107,14 @@ class PathReconstruction {
   Key origin_;                                  // The position x.
   std::uint64_t depth_;                         // Of origin_.
   std::vector<DistanceLayer> distance_layers_;  // By distance.
-  // The marks of the whole distance layers that have been popped, the farthest first.
+  Key predecessor_;                             // Chosen among the marks of distance 1 so far.
+  // The marks of the whole layers beyond distance 1 that have been popped, the farthest first.
   std::vector<std::vector<KeyWord>> whole_marks_;
   std::vector<std::vector<KeyWord>> local_depths_;  // If not empty, they replace layers_.
   std::uint64_t local_depth_bytes_ = 0;
   // Of the current outward search.
-  std::uint64_t successor_count_ = 0;
+  std::uint64_t first_successor_count_ = 0;  // Of scanner_.
+  std::uint64_t remote_query_count_ = 0;
   bool has_tried_local_depths_ = false;
 };
 

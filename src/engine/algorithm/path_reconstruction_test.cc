@@ -5,13 +5,16 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "engine/algorithm/solution_counter.h"
 #include "puzzle/labeled_moves.h"
+#include "puzzle/position.h"
 #include "reference/solver.h"
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
 #include "search/runs/run.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/support/bottleneck_puzzle.h"
+#include "tests/support/sparse_puzzle.h"
 #include "tests/support/workloads.h"
 
 namespace neroli {
@@ -109,6 +112,65 @@ TEST(PathReconstructionTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
   }
   EXPECT_GT(max_whole_bytes, kMaxBytes);
   EXPECT_LT(max_part_bytes, kMaxBytes / 8);
+}
+
+// Depth 1 is retained, and each position has 40,000 neighbors of 56 bytes.
+class SparseTraceTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMaxBytes = 1 << 20;
+
+  SparseTraceTest() {
+    first_depth_.resize(sort_unique_keys(first_depth_, word_count_).size());
+    const Key goal_key = space_->encode_position(move_tiles({0, 1}));
+    state_.mutable_goal_key()->Assign(goal_key.begin(), goal_key.end());
+    state_.set_goal_depth(2);
+    state_.add_trace_layers()->set_depth(1);
+  }
+
+  // Returns the start with the given tiles on their goals.
+  [[nodiscard]] Position move_tiles(std::initializer_list<int> tile_indices) const {
+    Position position = get_start_position(puzzle_);
+    for (const int index : tile_indices) *std::ranges::find(position, 2 * index) += 32;
+    return position;
+  }
+
+  std::vector<KeyWord> find_keys(std::span<const KeyWord> query) {
+    EXPECT_LT(query.size_bytes(), kMaxBytes / 4);
+    return intersect_keys(query, first_depth_, word_count_);
+  }
+
+  Puzzle puzzle_ = create_sparse_puzzle(/*piece_count=*/40);
+  std::shared_ptr<const PositionSpace> space_ = create_position_space(puzzle_);
+  std::size_t word_count_ = space_->get_key_word_count();
+  std::vector<KeyWord> first_depth_ = [this] {
+    const auto generator = space_->create_move_generator();
+    const auto successors = generator->expand_keys(space_->get_start_key()).successors;
+    return std::vector(successors.begin(), successors.end());
+  }();
+  wire::SearchState state_;
+};
+
+TEST_F(SparseTraceTest, TraceDividesTheNeighborsOfOnePosition) {
+  PathReconstruction trace(space_, state_, {kMaxBytes});
+  for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query())
+    trace.apply_query_result(find_keys(query));
+  std::vector<KeyWord> expected = space_->get_start_key();
+  append_keys(expected, space_->encode_position(std::min(move_tiles({0}), move_tiles({1}))));
+  append_keys(expected, space_->encode_position(move_tiles({0, 1})));
+  EXPECT_EQ(trace.list_solution_keys(), expected);
+}
+
+TEST_F(SparseTraceTest, CounterDividesTheNeighborsOfOnePosition) {
+  state_.add_trace_layers()->set_depth(2);
+  SolutionCounter counter(space_, state_, {kMaxBytes}, /*reduction=*/nullptr);
+  while (const LayerQuery* query = counter.prepare_query()) {
+    counter.apply_query_result(query->max_goal_count > 0
+                                   ? space_->encode_position(move_tiles({0, 1}))
+                                   : find_keys(query->keys));
+  }
+  const OptimalSolutions solutions = counter.build_solutions(puzzle_);
+  EXPECT_EQ(solutions.count, "2");
+  EXPECT_EQ(solutions.first_moves.size(), 2);
 }
 
 TEST(PathReconstructionTest, FindsReferenceSolutionFromLocalDepths) {

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "base/stop_check.h"
 #include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "search/keys/key_array.h"
@@ -27,7 +28,7 @@ SolutionCounter::SolutionCounter(std::shared_ptr<const PositionSpace> space,
                                  const wire::SearchState& state, TraceLimits limits,
                                  const Reduction* reduction)
     : space_(std::move(space)),
-      generator_(space_->create_move_generator()),
+      scanner_(*space_, limits.stop_token),
       key_word_count_(space_->get_key_word_count()),
       sorter_(key_word_count_),
       limits_(std::move(limits)),
@@ -71,15 +72,19 @@ void SolutionCounter::add_found_keys(std::span<const KeyWord> keys) {
     distinct_word_count_ = keys_.size();
   }
   // Sorting takes the keys a second time.
-  const std::uint64_t byte_count =
-      (2 * keys_.size() + deeper_keys_.size()) * sizeof(KeyWord) +
-      (distinct_word_count_ / key_word_count_ + path_counts_.size()) * sizeof(PathCount);
+  const std::size_t position_count = distinct_word_count_ / key_word_count_;
+  reserve_memory(((2 * keys_.size() + deeper_keys_.size()) * sizeof(KeyWord)) +
+                     ((position_count + path_counts_.size()) * sizeof(PathCount)),
+                 position_count);
+}
+
+void SolutionCounter::reserve_memory(std::uint64_t byte_count, std::size_t position_count) {
   const MemoryAccountant& accountant = limits_.memory_accountant;
   if (byte_count > accountant.get_capacity_bytes() / 2) {
     throw RepresentationError(
         fmt::format("analyze cannot hold the optimal solutions' {} or more positions of depth {} "
                     "in one node's memory; raise --memory or omit that option",
-                    distinct_word_count_ / key_word_count_, depth_),
+                    position_count, std::max<std::uint64_t>(depth_, 1)),
         RepresentationLimit::kSolutionCount);
   }
   memory_.set_byte_count(byte_count);
@@ -117,26 +122,6 @@ void SolutionCounter::apply_query_result(std::vector<KeyWord> found_keys) {
   add_found_keys(keys);
 }
 
-std::vector<KeyWord> SolutionCounter::take_neighbors() {
-  const std::size_t max_word_count = max_query_key_count_ * key_word_count_;
-  const std::size_t batch_size =
-      std::clamp<std::size_t>(max_query_key_count_ / 4 / (space_->get_max_move_count() + 1), 1,
-                              generator_->get_max_batch_size());
-  std::vector<KeyWord> neighbors;
-  while (expanded_word_count_ < deeper_keys_.size()) {
-    if (limits_.stop_token.stop_requested()) throw TaskStoppedError();
-    const auto keys = std::span(deeper_keys_).subspan(expanded_word_count_);
-    const auto batch = keys.first(std::min(keys.size(), batch_size * key_word_count_));
-    append_keys(neighbors, generator_->expand_keys(batch).successors);
-    expanded_word_count_ += batch.size();
-    if (neighbors.size() < max_word_count) continue;
-    remove_duplicates(neighbors);
-    if (2 * neighbors.size() > max_word_count) break;
-  }
-  remove_duplicates(neighbors);
-  return subtract_keys(neighbors, deeper_keys_, key_word_count_);
-}
-
 void SolutionCounter::add_queries(std::vector<KeyWord> keys) {
   std::map<std::uint32_t, std::vector<KeyWord>> keys_by_delay;
   if (reduction_ == nullptr) {
@@ -167,13 +152,13 @@ void SolutionCounter::add_queries(std::vector<KeyWord> keys) {
 
 const std::vector<std::size_t>& SolutionCounter::find_deeper_neighbors(
     std::span<const KeyWord> key) {
-  if (limits_.stop_token.stop_requested()) throw TaskStoppedError();
   neighbor_indices_.clear();
-  const std::span<const KeyWord> neighbors = generator_->expand_keys(key).successors;
-  for (std::size_t offset = 0; offset < neighbors.size(); offset += key_word_count_) {
-    if (const auto index = find_key_index(deeper_keys_, neighbors.subspan(offset, key_word_count_)))
-      neighbor_indices_.push_back(*index);
-  }
+  scanner_.visit_neighbors(key, [this](std::span<const KeyWord> neighbors) {
+    for (; !neighbors.empty(); neighbors = neighbors.subspan(key_word_count_)) {
+      if (const auto index = find_key_index(deeper_keys_, neighbors.first(key_word_count_)))
+        neighbor_indices_.push_back(*index);
+    }
+  });
   return neighbor_indices_;
 }
 
@@ -194,13 +179,16 @@ void SolutionCounter::complete_depth() {
     throw CorruptDataError(fmt::format("no optimal solution passes depth={}", depth_));
   path_counts_ = std::move(counts);
   deeper_keys_ = std::exchange(keys_, {});
-  distinct_word_count_ = expanded_word_count_ = 0;
+  distinct_word_count_ = 0;
+  cursor_ = {};
 }
 
 const LayerQuery* SolutionCounter::prepare_query() {
   while (queries_.empty() && depth_ > 0) {
-    if (expanded_word_count_ < deeper_keys_.size()) {
-      add_queries(take_neighbors());
+    if (cursor_.word_count < deeper_keys_.size()) {
+      add_queries(subtract_keys(
+          scanner_.take_neighbors(deeper_keys_, cursor_, max_query_key_count_ * key_word_count_),
+          deeper_keys_, key_word_count_));
     } else {
       complete_depth();
       --depth_;
@@ -212,7 +200,11 @@ const LayerQuery* SolutionCounter::prepare_query() {
   return nullptr;
 }
 
-OptimalSolutions SolutionCounter::get_solutions(const Puzzle& puzzle) const {
+OptimalSolutions SolutionCounter::build_solutions(const Puzzle& puzzle) {
+  // A Move has about 100 bytes and a path, and the job's result holds it in several encodings.
+  constexpr std::uint64_t kBytesPerFirstMove = 2048;
+  const std::size_t move_count = first_move_keys_.size() / key_word_count_;
+  reserve_memory(move_count * kBytesPerFirstMove, move_count);
   std::set<Position> positions;
   for (std::size_t offset = 0; offset < first_move_keys_.size(); offset += key_word_count_)
     positions.insert(
@@ -220,6 +212,7 @@ OptimalSolutions SolutionCounter::get_solutions(const Puzzle& puzzle) const {
   OptimalSolutions solutions{path_counts_.front().str(), {}};
   ScalarGenerator generator(puzzle);
   for (const Position& position : positions) {
+    throw_if_stopped(limits_.stop_token);
     PieceAnchors anchors = get_start_position(puzzle);
     solutions.first_moves.push_back(derive_move(puzzle, generator, anchors, position));
   }

@@ -34,8 +34,8 @@ class SolutionCounter {
   // Takes the answers of any number of nodes, in any order.
   void apply_query_result(std::vector<KeyWord> found_keys);
 
-  // Precondition: the count has ended.
-  [[nodiscard]] OptimalSolutions get_solutions(const Puzzle& puzzle) const;
+  // Precondition: the count has ended. Throws like prepare_query.
+  [[nodiscard]] OptimalSolutions build_solutions(const Puzzle& puzzle);
 
  private:
   using PathCount = boost::multiprecision::cpp_int;
@@ -50,16 +50,17 @@ class SolutionCounter {
   [[nodiscard]] const wire::TraceLayer* find_layer(std::uint32_t delay) const;
   [[nodiscard]] Key move_to_entrance(std::span<const KeyWord> key) const;
   void remove_duplicates(std::vector<KeyWord>& keys);
+  // Throws RepresentationError if `byte_count` exceeds half of the memory.
+  void reserve_memory(std::uint64_t byte_count, std::size_t position_count);
   void add_found_keys(std::span<const KeyWord> keys);
   void apply_goal_page(PendingQuery pending, std::span<const KeyWord> goal_keys);
-  std::vector<KeyWord> take_neighbors();
   void add_queries(std::vector<KeyWord> keys);
   // Returns the indices of the neighbors of `key` among deeper_keys_.
   const std::vector<std::size_t>& find_deeper_neighbors(std::span<const KeyWord> key);
   void complete_depth();
 
   std::shared_ptr<const PositionSpace> space_;
-  std::unique_ptr<MoveGenerator> generator_;
+  NeighborScanner scanner_;
   std::size_t key_word_count_;
   KeySorter sorter_;
   TraceLimits limits_;
@@ -71,9 +72,9 @@ class SolutionCounter {
   std::vector<KeyWord> keys_;            // Of depth_, so far.
   std::size_t distinct_word_count_ = 0;  // At the last removal of its duplicates.
   std::deque<PendingQuery> queries_;
-  std::vector<KeyWord> deeper_keys_;     // Ascending; empty at the goals' depth.
-  std::vector<PathCount> path_counts_;   // Of those, to any goal.
-  std::size_t expanded_word_count_ = 0;  // Of those.
+  std::vector<KeyWord> deeper_keys_;    // Ascending; empty at the goals' depth.
+  std::vector<PathCount> path_counts_;  // Of those, to any goal.
+  NeighborCursor cursor_;               // In those.
   std::vector<std::size_t> neighbor_indices_;
   std::vector<KeyWord> first_move_keys_;
 };

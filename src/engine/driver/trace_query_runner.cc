@@ -1,5 +1,7 @@
 #include "engine/driver/trace_query_runner.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -12,6 +14,7 @@
 #include "engine/algorithm/solution_counter.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/search_history.h"
+#include "jobs/job_record.h"
 #include "jobs/outcome_codec.h"
 #include "runtime/file_wait.h"
 
@@ -109,9 +112,19 @@ struct TraceQueryRunner::Work {
       }
       return;
     }
-    if (counter)
-      result.optimal_solutions = encode_optimal_solutions(counter->get_solutions(puzzle->puzzle));
+    if (counter) encode_solutions(counter->build_solutions(puzzle->puzzle));
     has_ended = true;
+  }
+
+  // They enter a round's messages before the size of the job's result is checked.
+  void encode_solutions(const OptimalSolutions& solutions) {
+    result.optimal_solutions = encode_optimal_solutions(solutions);
+    if (result.optimal_solutions->ByteSizeLong() <= kMaxOutcomeBytes) return;
+    throw RepresentationError(
+        fmt::format("analyze cannot store the {} first moves of the optimal solutions in a result "
+                    "of at most {} MiB; omit that option",
+                    solutions.first_moves.size(), kMaxOutcomeBytes >> 20),
+        RepresentationLimit::kSolutionCount);
   }
 
   void run_within_limits() {

@@ -32,6 +32,18 @@ std::vector<KeyWord> subtract_keys(std::span<const KeyWord> left, std::span<cons
   return filter_keys(left, right, key_word_count, false);
 }
 
+void append_keys_between(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys,
+                         std::span<const KeyWord> lower_key, std::span<const KeyWord> upper_key,
+                         std::size_t key_word_count) {
+  if (lower_key.empty() && upper_key.empty()) return append_keys(keys, added_keys);
+  for (; !added_keys.empty(); added_keys = added_keys.subspan(key_word_count)) {
+    const KeyWord* const key = added_keys.data();
+    if ((lower_key.empty() || is_key_less(lower_key.data(), key, key_word_count)) &&
+        (upper_key.empty() || !is_key_less(upper_key.data(), key, key_word_count)))
+      append_keys(keys, added_keys.first(key_word_count));
+  }
+}
+
 std::optional<std::size_t> find_key_index(std::span<const KeyWord> keys,
                                           std::span<const KeyWord> key) {
   const std::size_t offset = count_words_below(keys, key.size(), key.data());

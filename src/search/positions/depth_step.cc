@@ -16,6 +16,7 @@
 #include "search/keys/key_difference.h"
 #include "search/keys/key_segments.h"
 #include "search/keys/key_sorter.h"
+#include "search/moves/neighbor_scanner.h"
 #include "search/positions/block_plan.h"
 #include "search/positions/bound_filter.h"
 #include "search/positions/run_merge.h"
@@ -50,15 +51,6 @@ constexpr std::uint64_t kMaxUnmergedSuccessorCount = 64;
 std::size_t choose_filter_word_count(std::size_t key_word_count) {
   return key_word_count <= 2 ? kMaxFilterWordCount
                              : kMaxFilterWordCount / 2 * std::min<std::size_t>(key_word_count, 10);
-}
-
-std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
-                                   std::size_t successor_word_limit) {
-  const std::size_t move_count =
-      std::min(space.get_max_move_count(), generator.get_max_pass_move_count());
-  const std::size_t word_count = (move_count + 1) * space.get_key_word_count();
-  return std::clamp<std::size_t>(successor_word_limit / word_count, 1,
-                                 generator.get_max_batch_size());
 }
 
 // Candidates form clusters about as wide as their parents' intervals, with other tasks in between.
