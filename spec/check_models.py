@@ -143,6 +143,13 @@ CONFIGURATIONS = {
         "PARTITION OMIT_EARLIER_ACTIONS",
     ],
     "bounded_search": ["", "OMIT_LIMIT_IN_HISTORY", "OMIT_STOP_AT_SEED", "OMIT_TRACE_RESET"],
+    "resumption": [
+        "",
+        "OMIT_RESENDING",
+        "OMIT_DUPLICATE_CHECK",
+        "OMIT_SEQUENCE_OF_DISCARDED",
+        "OMIT_INITIAL_SEQUENCE",
+    ],
     "flow_control": ["", "OMIT_BACKPRESSURE", "OMIT_CREDIT_OF_LATER_STAGES"],
     "depth_termination": [
         "RADIX=3 STAGE_COUNT=1 MAX_FRAME_COUNT=2 FRAME_FAULTS",

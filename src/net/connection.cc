@@ -122,10 +122,9 @@ void Connection::start_session(TlsRole role) {
   wait_until_readable();
 }
 
-void Connection::confirm_handshake(bool keeps_alive) {
+void Connection::confirm_handshake() {
   is_confirmed_ = true;
   handshake_timer_.cancel();
-  if (!keeps_alive) return;
   set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -222,7 +221,6 @@ void Connection::close_socket() {
   error_code error;
   std::ignore = socket_.close(error);
   handshake_timer_.cancel();
-  send_queue_ = {};
 }
 
 void Connection::fail_connection(const std::string& reason, bool is_rejected) {

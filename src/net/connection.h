@@ -59,15 +59,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial_address(const NetworkAddress& address);
   void adopt_socket(TcpSocket socket);
 
-  // `keeps_alive`: the kernel probes the idle connection, and fails it if there is no answer.
-  void confirm_handshake(bool keeps_alive);
+  // From then on, the kernel probes the idle connection, and fails it if there is no answer. So a
+  // partition, a reboot or a firewall leaves no connection that only one end has.
+  void confirm_handshake();
 
   // After adding to the queue, call schedule_flush. Everything that is queued until the event loop
   // gets to the flush leaves in one write.
   SendQueue& get_send_queue() { return send_queue_; }
   void schedule_flush();
 
-  // Closes the socket without notifying the observer.
+  // Closes the socket without notifying the observer. The send queue keeps its messages.
   void close_socket();
 
   [[nodiscard]] const std::string& get_remote_address() const { return remote_address_; }

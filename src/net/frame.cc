@@ -28,8 +28,11 @@ struct WireHello {
   boost::endian::little_uint32_buf_t receiver;
   boost::endian::little_uint64_buf_t boot_id;
   boost::endian::little_uint64_buf_t dial_count;
+  boost::endian::little_uint64_buf_t first_sequence;
 };
-static_assert(sizeof(WireHello) == 24);
+static_assert(sizeof(WireHello) == 32);
+
+using WireAcknowledgement = boost::endian::little_uint64_buf_t;
 
 std::uint32_t compute_checksum(const WireHeader& header, std::string_view payload) {
   return compute_crc32c(view_value_bytes(header).substr(0, offsetof(WireHeader, checksum))) ^
@@ -83,7 +86,7 @@ void FrameDecoder::begin_frame() {
                                        header.cluster_id.value(), cluster_id_));
   }
   stream_ = header.stream.value();
-  if (stream_ > kHelloStream) {
+  if (stream_ >= kStreamCount) {
     throw CorruptDataError(fmt::format("frame has unknown stream={}", stream_));
   }
   missing_payload_size_ = payload_size_ = header.payload_size.value();
@@ -120,6 +123,7 @@ std::string encode_hello(const Hello& hello) {
   wire_hello.receiver = hello.receiver;
   wire_hello.boot_id = hello.boot_id;
   wire_hello.dial_count = hello.dial_count;
+  wire_hello.first_sequence = hello.first_sequence;
   return fmt::format("{}{} {}", view_value_bytes(wire_hello), hello.peer_address,
                      hello.http_address);
 }
@@ -134,8 +138,19 @@ Hello decode_hello(std::string_view bytes) {
           .receiver = wire_hello.receiver.value(),
           .boot_id = wire_hello.boot_id.value(),
           .dial_count = wire_hello.dial_count.value(),
+          .first_sequence = wire_hello.first_sequence.value(),
           .peer_address = std::string(bytes.substr(0, space_index).substr(sizeof(WireHello))),
           .http_address = std::string(bytes.substr(space_index + 1))};
+}
+
+std::string encode_acknowledgement(std::uint64_t sequence) {
+  return std::string(view_value_bytes(WireAcknowledgement(sequence)));
+}
+
+std::uint64_t decode_acknowledgement(std::string_view bytes) {
+  if (bytes.size() != sizeof(WireAcknowledgement))
+    throw CorruptDataError(fmt::format("acknowledgement has {} bytes", bytes.size()));
+  return load_unaligned<WireAcknowledgement>(bytes.data()).value();
 }
 
 }  // namespace neroli

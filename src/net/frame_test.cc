@@ -36,7 +36,7 @@ void expect_rejection(const std::string& bytes, const std::string& cause) {
 
 TEST(FrameTest, HasTheDocumentedLayout) {
   EXPECT_EQ(encode_frame(2, 5, "abc").substr(0, 20),
-            std::string_view("\x08\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
+            std::string_view("\x09\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
 }
 
 TEST(FrameTest, ReassemblesInterleavedMessagesAtEveryChunkSize) {
@@ -64,7 +64,7 @@ TEST(FrameTest, NamesAnotherVersionOrCluster) {
 }
 
 TEST(FrameTest, RejectsInvalidFieldsUnderAValidChecksum) {
-  expect_rejection(encode_frame(kHelloStream + 1, 1, "x"), "unknown stream");
+  expect_rejection(encode_frame(kStreamCount, 1, "x"), "unknown stream");
   expect_rejection(encode_frame(1, kMaxMessageSize + 1, "x"), "invalid");
   expect_rejection(encode_frame(1, 1, "xy"), "invalid");
   expect_rejection(encode_frame(1, 1, ""), "invalid");
@@ -78,6 +78,7 @@ TEST(FrameTest, RoundTripsAHello) {
                     .receiver = 2,
                     .boot_id = ~BootId{0},
                     .dial_count = ' ',
+                    .first_sequence = 7,
                     .peer_address = "[::1]:7400",
                     .http_address = "node:7401"};
   EXPECT_EQ(decode_hello(encode_hello(hello)), hello);

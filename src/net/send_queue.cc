@@ -1,13 +1,16 @@
 #include "net/send_queue.h"
 
+#include <utility>
+
 #include "base/check.h"
+#include "base/errors.h"
 
 namespace neroli {
 namespace {
 
 std::size_t get_queue_index(std::size_t stream) {
-  if (stream == kHelloStream) return 0;
-  return stream == static_cast<std::size_t>(Channel::kSearchData) ? 2 : 1;
+  if (stream >= kChannelCount) return 0;
+  return stream == kDataStream ? 2 : 1;
 }
 
 }  // namespace
@@ -35,9 +38,34 @@ void SendQueue::pop_frames(std::uint64_t cluster_id, std::size_t target_size, st
       message.sent_size += payload.size();
       if (message.sent_size < message.payload.size()) return;
       byte_count_ -= sizeof(QueuedMessage) + message.payload.size();
-      queue.pop_front();
+      if (message.stream == kDataStream) {
+        unacknowledged_messages_.splice(unacknowledged_messages_.end(), queue, queue.begin());
+      } else {
+        queue.pop_front();
+      }
     }
   }
+}
+
+void SendQueue::acknowledge_messages(std::uint64_t sequence) {
+  if (sequence < first_sequence_ || sequence - first_sequence_ > unacknowledged_messages_.size()) {
+    throw CorruptDataError(
+        fmt::format("acknowledgement has sequence={}, but {} messages from {} await one", sequence,
+                    unacknowledged_messages_.size(), first_sequence_));
+  }
+  for (; first_sequence_ < sequence; ++first_sequence_) unacknowledged_messages_.pop_front();
+}
+
+void SendQueue::rewind_data_messages() {
+  SendQueue previous = std::exchange(*this, SendQueue(first_sequence_));
+  for (auto* const messages : {&previous.unacknowledged_messages_, &previous.queues_.back()}) {
+    for (QueuedMessage& message : *messages)
+      push_message(kDataStream, std::move(message.payload), std::move(message.reservation));
+  }
+}
+
+void SendQueue::discard_messages() {
+  *this = SendQueue(first_sequence_ + unacknowledged_messages_.size() + queues_.back().size());
 }
 
 }  // namespace neroli

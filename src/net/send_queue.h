@@ -11,19 +11,34 @@
 
 namespace neroli {
 
-// The unsent messages of one connection. The hello leaves first and kSearchData last; the other
-// channels share one FIFO queue, so that none of them starves.
+// The messages for one peer. The hello and acknowledgements leave first and kDataStream last; the
+// other channels share one FIFO queue, so that none of them starves.
+//
+// The messages of kDataStream are numbered consecutively, and stay until the peer acknowledges
+// them, so that the next connection can send them again (spec/resumption.pml).
 class SendQueue {
  public:
-  // Holds `reservation` until the message has left. Precondition: message.size() <=
-  // kMaxMessageSize.
+  explicit SendQueue(std::uint64_t first_sequence = 0) : first_sequence_(first_sequence) {}
+
+  // Holds `reservation` as long as the message. Precondition: message.size() <= kMaxMessageSize.
   void push_message(std::size_t stream, std::string message, MemoryReservation reservation = {});
 
   // Appends frames until `output` has at least `target_size` bytes or the queue is empty.
   // Precondition: target_size <= kMaxFramePayloadSize.
   void pop_frames(std::uint64_t cluster_id, std::size_t target_size, std::string& output);
 
-  // Includes a fixed overhead per message, so it is 0 only for an empty queue.
+  // Releases the messages of kDataStream that precede `sequence`. Throws CorruptDataError if one of
+  // them has not left, or if a later one has been acknowledged.
+  void acknowledge_messages(std::uint64_t sequence);
+
+  // Call one of these two when the connection has failed. The first queues every unacknowledged
+  // message of kDataStream again, and discards those of the other streams.
+  void rewind_data_messages();
+  void discard_messages();
+
+  // Returns the number of the oldest unacknowledged message of kDataStream, or of the next one.
+  [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
+  // Counts the unsent messages, with a fixed overhead for each, so it is 0 only without any.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -34,7 +49,9 @@ class SendQueue {
     MemoryReservation reservation;
   };
 
-  std::array<std::list<QueuedMessage>, 3> queues_;  // By descending priority.
+  std::array<std::list<QueuedMessage>, 3> queues_;    // By descending priority.
+  std::list<QueuedMessage> unacknowledged_messages_;  // Sent; they precede those of the last queue.
+  std::uint64_t first_sequence_;
   std::size_t byte_count_ = 0;
 };
 

@@ -26,16 +26,38 @@ constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 constexpr Duration kRosterStabilityDelay = std::chrono::milliseconds(500);
 // Unidentified inbound connections beyond one per node.
 constexpr std::size_t kSpareInboundCount = 64;
+// An acknowledgement travels with the next message to its peer. It is sent alone for this many
+// bytes, or after one to two intervals, which exceed the engine's max_acknowledgement_delay.
+constexpr std::size_t kMaxUnacknowledgedBytes = kMaxFramePayloadSize;
+constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(1500);
+// A machine that has left the roster can still dial, and repeat messages that have arrived.
+constexpr Duration kUnlistedPeerLifetime = std::chrono::minutes(1);
 
 enum class LinkState : std::uint8_t { kClosed, kDialing, kHelloSent, kOpen };
 
+// The messages of kDataStream that have arrived from one boot of a peer.
+struct DataReceipt {
+  std::uint64_t connection_sequence = 0;  // The number of the open connection's next message.
+  std::uint64_t new_sequence = 0;         // A message with a lower number is a duplicate.
+  std::size_t unacknowledged_bytes = 0;   // Positive while an acknowledgement is owed.
+  bool is_overdue = false;                // It was owed at the last acknowledgement interval.
+};
+
 struct Peer {
-  explicit Peer(boost::asio::io_context& io_context) : dial_timer(io_context) {}
+  Peer(boost::asio::io_context& io_context, std::uint64_t first_sequence)
+      : waiting_messages(first_sequence), dial_timer(io_context) {}
+
+  SendQueue& get_send_queue() {
+    return state == LinkState::kOpen ? connection->get_send_queue() : waiting_messages;
+  }
 
   LinkState state = LinkState::kClosed;
   std::shared_ptr<Connection> connection;  // Null if and only if kClosed.
   SendQueue waiting_messages;              // Empty if kOpen.
-  Hello hello;                             // The peer's hello of the open connection.
+  Hello hello;                             // The peer's hello of the last open connection.
+  DataReceipt receipt;                     // Of the boot of `hello`.
+  bool is_resending = false;  // It has kept messages of a failed connection, and none has arrived.
+  SteadyClock::time_point close_time;
   bool is_neighbor = false;
   bool was_lost = false;
   std::uint64_t dial_count = 0;
@@ -63,21 +85,24 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
                  .cluster_id = options_.cluster_id,
                  .handshake_timeout = options_.handshake_timeout},
         roster_(options_.configuration),
-        neighbor_timer_(io_context) {
+        neighbor_timer_(io_context),
+        acknowledgement_timer_(io_context) {
     listener_.start_accepting([this](TcpSocket socket) { accept_socket(std::move(socket)); });
     connect_neighbors();
   }
 
   void set_roster(const Roster& roster) override {
     const Roster previous = std::exchange(roster_, roster);
+    const SteadyClock::time_point now = SteadyClock::now();
     std::erase_if(peers_, [&](const auto& entry) {
-      const NodeId peer_id = entry.first;
+      const auto& [peer_id, peer] = entry;
       if (roster_.find_position(peer_id)) return false;
       // A worker connects before it is listed.
-      if (!previous.find_position(peer_id) && entry.second.state != LinkState::kClosed)
-        return false;
+      if (!previous.find_position(peer_id))
+        return peer.state == LinkState::kClosed && now - peer.close_time > kUnlistedPeerLifetime;
+      get_peer(peer_id).is_neighbor = false;
       drop_link_and_notify(peer_id, "the worker has left");
-      return true;
+      return false;
     });
     neighbor_timer_.expires_after(kRosterStabilityDelay);
     neighbor_timer_.async_wait([this](boost::system::error_code error) {
@@ -95,8 +120,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
     ++counters_.messages_sent;
     Peer& peer = get_peer(receiver);
-    const bool is_open = peer.state == LinkState::kOpen;
-    SendQueue& queue = is_open ? peer.connection->get_send_queue() : peer.waiting_messages;
+    SendQueue& queue = peer.get_send_queue();
     const MemoryAccountant& accountant = options_.memory_accountant;
     if (queue.get_byte_count() > accountant.get_headroom_bytes() &&
         message.size() > accountant.get_available_bytes(MemoryClass::kTransient)) {
@@ -106,7 +130,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
     MemoryReservation reservation = accountant.charge_bytes(message.size());
     queue.push_message(stream, std::move(message), std::move(reservation));
-    if (is_open) {
+    if (peer.state == LinkState::kOpen) {
+      send_owed_acknowledgement(peer);
       peer.connection->schedule_flush();
     } else {
       connect_peer(receiver);
@@ -149,8 +174,9 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
 
  private:
+  // A new entry's numbers exceed those that an erased entry for `peer_id` has used.
   Peer& get_peer(NodeId peer_id) {
-    return peers_.try_emplace(peer_id, context_.io_context).first->second;
+    return peers_.try_emplace(peer_id, context_.io_context, counters_.messages_sent).first->second;
   }
 
   void connect_neighbors() {
@@ -257,11 +283,12 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   }
 
   void send_hello(NodeId peer_id) {
-    const Peer& peer = get_peer(peer_id);
+    Peer& peer = get_peer(peer_id);
     Hello hello{.sender = options_.node_id,
                 .receiver = peer_id,
                 .boot_id = options_.boot_id,
-                .dial_count = peer.dial_count};
+                .dial_count = peer.dial_count,
+                .first_sequence = peer.get_send_queue().get_first_sequence()};
     if (const auto own = options_.addresses.find(hello.sender); own != options_.addresses.end()) {
       hello.peer_address = format_network_address(own->second);
       hello.http_address = options_.http_address;
@@ -286,12 +313,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     if (is_open == (message.stream == kHelloStream)) {
       throw CorruptDataError("a connection must carry exactly one hello, as its first message");
     }
-    if (is_open) {
-      ++counters_.messages_received;
-      const MessageHandler& handler = message_handlers_[message.stream];
-      if (handler) handler(*peer_id, std::move(message.payload));
-      return;
-    }
+    if (is_open) return handle_link_message(*peer_id, std::move(message));
     const Hello hello = decode_hello(message.payload);
     // A worker restarts under a new ID, and its peers dial the old one until they learn that.
     if (!peer_id && hello.receiver != options_.node_id &&
@@ -312,6 +334,62 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
   }
 
+  void handle_link_message(NodeId peer_id, DecodedMessage message) {
+    Peer& peer = get_peer(peer_id);
+    if (message.stream == kAcknowledgementStream) {
+      peer.get_send_queue().acknowledge_messages(decode_acknowledgement(message.payload));
+      peer.is_resending = false;
+      return;
+    }
+    if (message.stream == kDataStream && !count_data_message(peer, message.payload.size())) {
+      record_probe("net.duplicate_message");
+      return;
+    }
+    ++counters_.messages_received;
+    const MessageHandler& handler = message_handlers_[message.stream];
+    if (handler) handler(peer_id, std::move(message.payload));
+  }
+
+  // Returns false for a message that an earlier connection has delivered.
+  bool count_data_message(Peer& peer, std::size_t byte_count) {
+    DataReceipt& receipt = peer.receipt;
+    const bool is_new = receipt.connection_sequence++ >= receipt.new_sequence;
+    if (is_new) receipt.new_sequence = receipt.connection_sequence;
+    receipt.unacknowledged_bytes += kFrameHeaderSize + byte_count;
+    if (receipt.unacknowledged_bytes >= kMaxUnacknowledgedBytes) {
+      send_owed_acknowledgement(peer);
+    } else {
+      schedule_acknowledgements();
+    }
+    return is_new;
+  }
+
+  static void send_owed_acknowledgement(Peer& peer) {
+    DataReceipt& receipt = peer.receipt;
+    if (std::exchange(receipt.unacknowledged_bytes, 0) == 0) return;
+    receipt.is_overdue = false;
+    peer.get_send_queue().push_message(kAcknowledgementStream,
+                                       encode_acknowledgement(receipt.connection_sequence));
+    peer.connection->schedule_flush();
+  }
+
+  void schedule_acknowledgements() {
+    if (std::exchange(is_acknowledgement_scheduled_, true)) return;
+    acknowledgement_timer_.expires_after(kAcknowledgementInterval);
+    acknowledgement_timer_.async_wait([this](boost::system::error_code error) {
+      if (error) return;
+      is_acknowledgement_scheduled_ = false;
+      for (auto& [peer_id, peer] : peers_) {
+        if (peer.receipt.unacknowledged_bytes == 0) continue;
+        if (std::exchange(peer.receipt.is_overdue, true)) {
+          send_owed_acknowledgement(peer);
+        } else {
+          schedule_acknowledgements();
+        }
+      }
+    });
+  }
+
   // When two nodes dial each other, both must choose the same connection without seeing a failure.
   // A connection that loses gets no reply, and its dialer closes it.
   void handle_inbound_hello(Connection& connection, const Hello& hello) {
@@ -326,7 +404,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
     const bool was_open = peer.state == LinkState::kOpen;
     if (was_open) {
-      drop_link(hello.sender, "replaced by a new connection");
+      drop_link(hello.sender, "replaced by a new connection", /*may_resend=*/true);
     } else if (peer.connection) {
       peer.connection->close_socket();
     }
@@ -340,10 +418,12 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   void open_link(const Hello& hello) {
     Peer& peer = get_peer(hello.sender);
     peer.state = LinkState::kOpen;
+    if (hello.boot_id != peer.hello.boot_id) peer.receipt = {};
+    peer.receipt.connection_sequence = hello.first_sequence;
     peer.hello = hello;
     peer.redial_delay = kMinRedialDelay;
-    peer.connection->confirm_handshake(/*keeps_alive=*/peer.is_neighbor);
-    peer.connection->get_send_queue() = std::exchange(peer.waiting_messages, {});
+    peer.connection->confirm_handshake();
+    peer.connection->get_send_queue() = std::exchange(peer.waiting_messages, SendQueue());
     if (peer.connection->get_send_queue().get_byte_count() > 0) peer.connection->schedule_flush();
     ++counters_.connected_peer_count;
     spdlog::log(peer.was_lost ? spdlog::level::info : spdlog::level::debug, "connected to node {}",
@@ -360,17 +440,20 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       }
     }
     if (const std::optional<NodeId> peer_id = connection.peer_id) {
-      drop_link(*peer_id, reason);
+      drop_link(*peer_id, reason, /*may_resend=*/true);
       notify_disconnect(*peer_id);
     } else {
       take_inbound_connection(connection);
     }
   }
 
-  // Closes the peer's connection and discards its unsent messages.
-  void drop_link(NodeId peer_id, const std::string& reason) {
+  // Closes the peer's connection and discards its messages. With `may_resend`, those of kDataStream
+  // get one further connection if this one was open.
+  void drop_link(NodeId peer_id, const std::string& reason, bool may_resend = false) {
     Peer& peer = get_peer(peer_id);
-    if (peer.state == LinkState::kOpen) {
+    const bool was_open = peer.state == LinkState::kOpen;
+    if (was_open) {
+      peer.waiting_messages = std::exchange(peer.get_send_queue(), SendQueue());
       --counters_.connected_peer_count;
       ++counters_.lost_connection_count;
       peer.was_lost = true;
@@ -380,7 +463,15 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
     if (peer.connection) std::exchange(peer.connection, nullptr)->close_socket();
     peer.state = LinkState::kClosed;
-    peer.waiting_messages = {};
+    peer.close_time = SteadyClock::now();
+    peer.receipt = {.new_sequence = peer.receipt.new_sequence};
+    if (may_resend && was_open && !peer.is_resending) {
+      peer.waiting_messages.rewind_data_messages();
+    } else {
+      peer.waiting_messages.discard_messages();
+    }
+    peer.is_resending = peer.waiting_messages.get_byte_count() > 0;
+    if (peer.is_resending) connect_peer(peer_id);
     if (peer.is_neighbor) {
       schedule_dial(peer_id, SteadyClock::now() + peer.redial_delay);
       peer.redial_delay = std::min(2 * peer.redial_delay, kMaxRedialDelay);
@@ -415,6 +506,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   ConnectionContext context_;
   Roster roster_;
   boost::asio::steady_timer neighbor_timer_;
+  boost::asio::steady_timer acknowledgement_timer_;
+  bool is_acknowledgement_scheduled_ = false;
   std::map<NodeId, Peer> peers_;
   std::vector<std::shared_ptr<Connection>> inbound_connections_;  // Unidentified; oldest first.
   std::array<MessageHandler, kChannelCount> message_handlers_;

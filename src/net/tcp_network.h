@@ -57,8 +57,9 @@ struct NetworkCounters {
 };
 
 // The Network over TLS connections, one per pair of nodes (docs/wire-protocol.md). Connections to
-// the grid neighbors are opened at the start and reopened when they fail. A message handler that
-// throws CorruptDataError closes the sender's connection.
+// the grid neighbors are opened at the start and reopened when they fail. The next connection
+// repeats the unacknowledged messages of kSearchData, also to a peer that has restarted. A message
+// handler that throws CorruptDataError closes the sender's connection.
 class TcpNetwork : public Network {
  public:
   [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 #include <deque>
+#include <filesystem>
 #include <random>
 
 #include "base/errors.h"
@@ -46,6 +49,44 @@ struct TestNode {
   std::vector<NodeId> senders;
   std::vector<std::string> messages;
   std::vector<NodeId> disconnects;
+};
+
+// Forwards connections to a port. One thread calls transfer_bytes between the nodes' handlers.
+class TestProxy {
+ public:
+  explicit TestProxy(const ReservedPort& target) : target_(target.get_endpoint()) {
+    acceptor_.non_blocking(true);
+  }
+
+  [[nodiscard]] NetworkAddress get_address() const {
+    return {.host = "127.0.0.1", .port = acceptor_.local_endpoint().port()};
+  }
+
+  // Forwards at most `max_size` bytes in each direction.
+  void transfer_bytes(std::size_t max_size) {
+    boost::system::error_code error;
+    if (Socket client = acceptor_.accept(error); !error) {
+      close_connection();
+      sockets_.push_back(std::move(client));
+      sockets_.emplace_back(io_context_).connect(target_);
+    }
+    for (std::size_t index = 0; index < sockets_.size(); ++index) {
+      std::string bytes(std::min(max_size, sockets_[index].available(error)), '\0');
+      read(sockets_[index], boost::asio::buffer(bytes), error);
+      write(sockets_[1 - index], boost::asio::buffer(bytes), error);
+    }
+  }
+
+  // Loses the bytes that have not been forwarded.
+  void close_connection() { sockets_.clear(); }
+
+ private:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  boost::asio::ip::tcp::endpoint target_;
+  boost::asio::io_context io_context_;
+  boost::asio::ip::tcp::acceptor acceptor_{io_context_, {target_.address(), 0}};
+  std::vector<Socket> sockets_;
 };
 
 class TcpNetworkTest : public ::testing::Test {
@@ -204,6 +245,98 @@ TEST_F(TcpNetworkTest, NewConnectionReplacesOneThatWasNeverClosed) {
   expect_delivery(1, 0);
   expect_delivery(0, 1);
   EXPECT_THAT(node.disconnects, ElementsAre(1));
+}
+
+TEST_F(TcpNetworkTest, SearchDataArrivesOnceAndInOrderAcrossFailedConnections) {
+  ports_.resize(36);  // Node 35 is no neighbor of node 0, so only the proxy leads to it.
+  TestProxy proxy(ports_[35]);
+  TcpNetworkOptions options = create_options(0);
+  options.addresses[35] = proxy.get_address();
+  const TestNode& sender = start_node(options);
+  const TestNode& receiver = start_node(35);
+  std::mt19937 random(1);  // NOLINT(cert-msc*): reproducible.
+  const auto forward_until = [&](const auto& condition) {
+    return wait_until([&] { return proxy.transfer_bytes(1 + (random() % 4000)), condition(); });
+  };
+  std::vector<std::string> expected_messages;
+  for (int failure_count = 0; failure_count < 20; ++failure_count) {
+    const std::size_t delivered_count = expected_messages.size() + 1 + (random() % 5);
+    for (int index = 0; index < 10; ++index) {
+      expected_messages.push_back(std::to_string(expected_messages.size()) +
+                                  std::string(random() % 20'000, 'd'));
+      sender.send_message(35, expected_messages.back(), Channel::kSearchData);
+    }
+    ASSERT_TRUE(forward_until([&] { return receiver.messages.size() >= delivered_count; }));
+    proxy.close_connection();
+    ASSERT_TRUE(
+        forward_until([&] { return receiver.messages.size() >= expected_messages.size(); }));
+    receiver.send_message(0, "carries the acknowledgement");
+    ASSERT_TRUE(forward_until([&] { return std::ssize(sender.messages) > failure_count; }));
+  }
+  EXPECT_TRUE(receiver.messages == expected_messages);
+  EXPECT_GT(get_probe_counts()["net.duplicate_message"], 0);
+}
+
+TEST_F(TcpNetworkTest, SearchDataForAHalfOpenConnectionReachesTheRestartedPeer) {
+  ports_.resize(36);
+  const TestNode& sender = start_node(0);
+  start_node(35);
+  expect_delivery(0, 35);
+  // The sender runs no handler meanwhile, so it has not seen the end of the connection.
+  const TestNode& receiver = start_node(35);
+  sender.send_message(35, "data", Channel::kSearchData);
+  ASSERT_TRUE(wait_until([&] { return !receiver.messages.empty(); }));
+  EXPECT_THAT(receiver.messages, ElementsAre("data"));
+}
+
+TEST_F(TcpNetworkTest, ReleasesSearchDataThatIsAcknowledgedOrUndeliverable) {
+  TcpNetworkOptions options = create_options(0);
+  options.memory_accountant = MemoryAccountant(1 << 20, 1000);
+  const auto get_available_bytes = [&] {
+    return options.memory_accountant.get_available_bytes(MemoryClass::kTransient);
+  };
+  const std::uint64_t available_bytes = get_available_bytes();
+  const TestNode& sender = start_node(options);
+  const TestNode& receiver = start_node(1);
+  sender.send_message(1, "no message answers this one", Channel::kSearchData);
+  ASSERT_LT(get_available_bytes(), available_bytes);
+  ASSERT_TRUE(wait_until([&] { return get_available_bytes() == available_bytes; }));
+  EXPECT_EQ(receiver.messages.size(), 1);
+
+  nodes_.erase(1);
+  sender.send_message(1, "undeliverable", Channel::kSearchData);
+  ASSERT_TRUE(wait_until([&] { return get_available_bytes() == available_bytes; }));
+}
+
+TEST_F(TcpNetworkTest, WorkerThatHasLeftTheRosterRepeatsNoSearchData) {
+  const TestNode& node = start_node(0);
+  const ReservedPort port;
+  TcpNetworkOptions options = create_options(kMinWorkerId);
+  options.bind_address = port.get_address();
+  const TestNode& worker = start_node(options);
+  node.network->set_roster(
+      Roster(options.configuration, {{kMinWorkerId, format_network_address(port.get_address())}}));
+  worker.send_message(0, "first", Channel::kSearchData);
+  ASSERT_TRUE(wait_until([&] { return !node.messages.empty(); }));
+  node.network->set_roster(Roster(options.configuration));
+  worker.send_message(0, "second", Channel::kSearchData);
+  ASSERT_TRUE(wait_until([&] { return node.messages.back() == "second"; }));
+  EXPECT_THAT(node.messages, ElementsAre("first", "second"));
+}
+
+TEST_F(TcpNetworkTest, ConnectionToANonNeighborHasKeepAliveAtBothEnds) {
+  ports_.resize(36);
+  start_node(0);
+  start_node(35);
+  expect_delivery(0, 35);
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int is_enabled = 0;
+    socklen_t size = sizeof(is_enabled);
+    ::getsockopt(std::stoi(entry.path().filename()), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, &size);
+    socket_count += is_enabled;
+  }
+  EXPECT_EQ(socket_count, 2);
 }
 
 TEST_F(TcpNetworkTest, ConnectsToANonNeighborOnDemandByName) {
@@ -369,6 +502,8 @@ TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
   expect_rejection(encode_hello_frame(0, 0));
   expect_rejection(encode_hello_frame(1, 2));
   expect_rejection(encode_hello_frame(1, 0).append(encode_hello_frame(1, 0)));
+  for (const std::string& bytes : {std::string("short"), encode_acknowledgement(1'000'000)})
+    expect_rejection(encode_hello_frame(1, 0) + encode_message(kAcknowledgementStream, bytes));
   EXPECT_THAT(node.messages, IsEmpty());
   start_node(1);
   expect_delivery(1, 0);

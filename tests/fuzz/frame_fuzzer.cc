@@ -55,7 +55,7 @@ std::string build_frames(std::string_view input) {
   std::string bytes;
   while (!input.empty()) {
     append_frame({.cluster_id = kClusterId,
-                  .stream = take_byte(input) % 8,
+                  .stream = take_byte(input) % (kStreamCount + 1),
                   .message_size = take_byte(input) % 64,
                   .payload = take_payload(input)},
                  bytes);
@@ -76,8 +76,8 @@ void check_round_trip(std::string_view input) {
   std::string bytes;
   while (!input.empty() || queue.get_byte_count() > 0) {
     if (!input.empty()) {
-      expected_messages.push_back({.stream = take_byte(input) % (kHelloStream + 1),
-                                   .payload = std::string(take_payload(input))});
+      expected_messages.push_back(
+          {.stream = take_byte(input) % kStreamCount, .payload = std::string(take_payload(input))});
       queue.push_message(expected_messages.back().stream, expected_messages.back().payload);
     }
     std::string batch;
