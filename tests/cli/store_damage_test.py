@@ -90,10 +90,22 @@ class StoreDamageTest(CommandTest):
         offsets = range(PAGE_SIZE, len(contents), PAGE_SIZE)
         flip_bit(path, [offset for offset in offsets if contents[offset] == TABLE_LEAF_TYPE][-1])
 
-    def test_idle_nodes_find_and_repair_a_flipped_bit(self):
+    def read_records(self, node_id):
+        uri = f"file:{self.get_store_path(node_id)}?immutable=1"
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+            return set(database.execute("SELECT id, digest FROM jobs"))
+
+    def restart_nodes(self):
+        """Returns True if the databases had equal records, so that no log gets a page of them."""
         self.stop_nodes(NODE_IDS)  # This moves the logs into the databases.
+        records = list(map(self.read_records, NODE_IDS))
         self.start_nodes(NODE_IDS)
         self.wait_until_healthy()
+        return records == [records[0]] * len(records)
+
+    def test_idle_nodes_find_and_repair_a_flipped_bit(self):
+        # A page that the log has a later version of is repaired from there, without a salvage.
+        wait_until(self.restart_nodes, "every database has every record")
         for node_id in NODE_IDS:
             self.damage_table_page(node_id)
             self.wait_for_log(node_id, "salvaged")
