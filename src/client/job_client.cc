@@ -153,18 +153,16 @@ std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
   std::vector<JobReply> replies(submissions.size(),
                                 JobReply{kStatusUnavailable, nullptr, outage_error_});
   if (!outage_error_.empty()) return replies;
-  try {
-    resolve_entries("/v1/batch/submit", "entries", submissions, replies, on_progress);
-  } catch (const UnavailableError& error) {
-    if (!has_resolved_entry_) throw;
-    outage_error_ = error.what();
-  }
+  outage_error_ = resolve_entries(
+      [this](auto items) { return send_batch("/v1/batch/submit", "entries", items); }, submissions,
+      replies, on_progress);
   return replies;
 }
 
-void JobClient::resolve_entries(const std::string& path, const std::string& list_key,
-                                std::span<const Json> entries, std::span<JobReply> replies,
-                                const std::function<void(std::size_t)>& on_progress) {
+std::string JobClient::resolve_entries(const BatchSender& send_items, std::span<const Json> entries,
+                                       std::vector<JobReply>& replies,
+                                       const std::function<void(std::size_t)>& on_progress) {
+  replies.assign(entries.size(), JobReply{kStatusUnavailable, nullptr, ""});
   RetryPolicy retry_policy(cluster_);
   std::size_t resolved_count = 0;
   std::size_t max_item_count = kMaxBatchItemCount;
@@ -187,8 +185,7 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
       }
       std::vector<JobReply> batch;
       try {
-        batch =
-            send_batch(path, list_key, batch_items, {}, /*is_splittable=*/batch_items.size() > 1);
+        batch = send_items(batch_items);
       } catch (const BadRequestError& error) {
         if (batch_items.size() == 1) batch.push_back({kStatusBadRequest, nullptr, error.what()});
       }
@@ -226,8 +223,10 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
     for (JobReply& reply : replies) {
       if (is_retryable_status(reply.status)) reply.error = error.what();
     }
-    throw;
+    if (!has_resolved_entry_) throw;
+    return error.what();
   }
+  return "";
 }
 
 void JobClient::wait_for_jobs(std::span<JobReply> replies, milliseconds poll_interval,
@@ -285,27 +284,35 @@ Json JobClient::get_puzzle(const std::string& job_id) {
 }
 
 std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
-  std::vector<JobReply> replies(job_ids.size(), JobReply{kStatusUnavailable, nullptr, ""});
-  try {
-    resolve_entries("/v1/batch/cancel", "ids", job_ids, replies, [](std::size_t) {});
-  } catch (const UnavailableError&) {
-    if (!has_resolved_entry_) throw;
-  }
+  std::vector<JobReply> replies;
+  resolve_entries([this](auto items) { return send_batch("/v1/batch/cancel", "ids", items); },
+                  job_ids, replies);
   return replies;
 }
 
 DeletionReply JobClient::delete_jobs(std::span<const Json> job_ids) {
-  const auto is_valid_reply = [&](const Json& body) {
-    return is_batch_reply(body, job_ids.size(),
-                          [](const Json& job) { return has_string_member(job, "id"); }) &&
-           has_array_member(body, "unconfirmed_nodes") &&
-           has_array_member(body, "unconfirmed_workers");
+  DeletionReply reply;
+  const auto send_deletions = [&](std::span<const Json> items) {
+    const auto is_valid_reply = [&](const Json& body) {
+      return is_batch_reply(body, items.size(),
+                            [](const Json& job) { return has_string_member(job, "id"); }) &&
+             has_array_member(body, "unconfirmed_nodes") &&
+             has_array_member(body, "unconfirmed_workers");
+    };
+    Json response = cluster_.send_request(
+        {Method::kPost, "/v1/batch/delete", serialize_batch("ids", items)}, is_valid_reply,
+        kErasureTimeout + (std::ssize(items) * kTimeoutPerItem));
+    std::vector<JobReply> entries = take_batch_entries(response);
+    // The lists of a node that has deleted none of the jobs describe only its own links.
+    if (items.empty() || !std::ranges::all_of(entries, is_retryable_status, &JobReply::status)) {
+      reply.unconfirmed_node_ids.merge(response.at("unconfirmed_nodes").get<MachineIds>());
+      reply.unconfirmed_worker_ids.merge(response.at("unconfirmed_workers").get<MachineIds>());
+    }
+    return entries;
   };
-  Json response = cluster_.send_request(
-      {Method::kPost, "/v1/batch/delete", serialize_batch("ids", job_ids)}, is_valid_reply,
-      kErasureTimeout + (std::ssize(job_ids) * kTimeoutPerItem));
-  return {take_batch_entries(response), response.at("unconfirmed_nodes"),
-          response.at("unconfirmed_workers")};
+  if (job_ids.empty()) send_deletions({});
+  resolve_entries(send_deletions, job_ids, reply.entries);
+  return reply;
 }
 
 void JobClient::list_jobs(const QueryParameters& parameters,
@@ -346,8 +353,7 @@ std::size_t JobClient::import_records(std::span<const Json> records,
 }
 
 std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::string& list_key,
-                                            std::span<const Json> items, milliseconds server_wait,
-                                            bool is_splittable) {
+                                            std::span<const Json> items, milliseconds server_wait) {
   const std::string target =
       server_wait == milliseconds::zero()
           ? path
@@ -357,7 +363,8 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
   };
   Json response = cluster_.send_request(
       {Method::kPost, target, serialize_batch(list_key, items)}, is_valid_reply,
-      server_wait + (std::ssize(items) * kTimeoutPerItem), is_splittable);
+      server_wait + (std::ssize(items) * kTimeoutPerItem),
+      /*is_splittable=*/items.size() > 1 && server_wait == milliseconds::zero());
   return take_batch_entries(response);
 }
 

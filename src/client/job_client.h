@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,10 +27,12 @@ struct JobReply {
   [[nodiscard]] bool is_pending() const { return is_pending_job(job); }
 };
 
+using MachineIds = std::set<std::uint32_t>;
+
 struct DeletionReply {
   std::vector<JobReply> entries;  // A job has only "id" and "state".
-  std::vector<std::uint32_t> unconfirmed_node_ids;
-  std::vector<std::uint32_t> unconfirmed_worker_ids;
+  MachineIds unconfirmed_node_ids;
+  MachineIds unconfirmed_worker_ids;
 };
 
 // An empty value is not sent.
@@ -63,7 +66,7 @@ class JobClient {
   // Returns one reply per ID or unique prefix, in order. Retries like submit_jobs.
   std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids);
 
-  // Sends one request. Without IDs, the reply covers all deleted jobs.
+  // Retries likewise. Without IDs, the reply covers all deleted jobs.
   DeletionReply delete_jobs(std::span<const Json> job_ids);
 
   // Both pass each item to `on_item`, until it returns false or no item remains.
@@ -77,16 +80,19 @@ class JobClient {
   std::size_t import_records(std::span<const Json> records, const RefusalHandler& on_refusal);
 
  private:
-  // Posts each entry whose reply is retryable, until none is. If it throws UnavailableError, the
-  // remaining replies have that error.
-  void resolve_entries(const std::string& path, const std::string& list_key,
-                       std::span<const Json> entries, std::span<JobReply> replies,
-                       const std::function<void(std::size_t)>& on_progress);
+  // Returns one reply per item, and throws like FailoverClient::send_request.
+  using BatchSender = std::function<std::vector<JobReply>(std::span<const Json> items)>;
+
+  // Sends each entry whose reply is retryable, until none is. Throws UnavailableError only if this
+  // client has resolved no entry; otherwise it returns that error, which the remaining replies
+  // have.
+  std::string resolve_entries(
+      const BatchSender& send_items, std::span<const Json> entries, std::vector<JobReply>& replies,
+      const std::function<void(std::size_t)>& on_progress = [](std::size_t) {});
   // Posts {list_key: items} and returns one reply per item.
   std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
                                    std::span<const Json> items,
-                                   std::chrono::milliseconds server_wait,
-                                   bool is_splittable = false);
+                                   std::chrono::milliseconds server_wait = {});
   void read_pages(const std::string& path, QueryParameters parameters, const std::string& list_key,
                   const std::function<bool(const Json&)>& on_item);
 

@@ -132,6 +132,11 @@ class HttpConnection::Implementation {
     if (!tls_context_) return;
 
     tls_stream_.emplace(tcp_stream_, *tls_context_);
+    // A proxy selects its certificate by this name, which must not be an address.
+    if (std::string host = endpoint_.address.host; !is_ip_literal(host)) {
+      SSL_ctrl(tls_stream_->native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME,
+               TLSEXT_NAMETYPE_host_name, host.data());
+    }
     tcp_stream_.expires_after(handshake_timeout);
     run_operation([&](auto handler) {
       tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);

@@ -214,6 +214,14 @@ class FailoverTest(MockClusterCase):
             self.run_neroli("export", f"mock/{name}", expected_status=2)
             self.assertEqual((self.directory / "mock" / name).read_bytes(), content)
 
+    def test_cancellation_of_a_tag_includes_its_duplicate_checks(self):
+        pages = [[{"id": job_id, "name": "mock", "state": "running"}] for job_id in ("aa", "bb")]
+        self.replies = [(200, {"jobs": jobs, "next_cursor": None}) for jobs in pages]
+        self.replies.append(create_batch_reply(200, 200, state="cancelled"))
+        self.run_neroli("cancel", "--tag", "spring")
+        self.assertRegex(" ".join(self.paths), "tag=duplicate-check-.* .*tag=spring")
+        self.assertEqual(self.requests[2][2], {"ids": ["aa", "bb"]})
+
     def test_cancellation_retries_unresolved_entries(self):
         self.replies = [
             create_batch_reply(200, 503, state="cancelled"),

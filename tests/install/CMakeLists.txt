@@ -11,5 +11,6 @@ endif()
 neroli_add_python_test(install_kubernetes kubernetes_test.py)
 neroli_add_python_test(install_python_client python_client_test.py)
 set_tests_properties(install_python_client PROPERTIES RESOURCE_LOCK loopback_ports)
-set_tests_properties(install_kubernetes install_python_client PROPERTIES
+neroli_add_python_test(install_client_faults client_faults_test.py)
+set_tests_properties(install_client_faults install_kubernetes install_python_client PROPERTIES
                      ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)

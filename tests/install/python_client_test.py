@@ -62,6 +62,12 @@ class ClientTest(CommandTest):
         job = self.client.wait_for_job(job["id"][:12])
         self.assertEqual((job["name"], job["result"]["reachable_positions"]), ("a&b=ü", None))
 
+    def test_file_name_gives_the_name_and_the_size_of_a_car_list(self):
+        path = REPOSITORY / "examples/ferry-6x6.csv"
+        job = self.client.submit_job(path, wait=60)
+        [expected] = self.run_json("solve", path)
+        self.assertEqual((job["name"], job["result"]), (expected["name"], expected["result"]))
+
     def test_key_selects_the_job_and_a_list_has_all_pages(self):
         def submit_job(index):
             key = f"karte-ü-{index % 7}"

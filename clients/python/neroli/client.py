@@ -1,5 +1,6 @@
 """The job API of a cluster."""
 
+import contextlib
 import json
 import math
 import os
@@ -12,13 +13,15 @@ from pathlib import Path
 from typing import Any, cast
 
 from .errors import UnavailableError
-from .failover import INITIAL_RESPONSE_TIMEOUT_SECONDS, FailoverTransport
+from .failover import ClusterAccess, FailoverTransport
 from .replies import Deletion, Job
 
 OptionValue = str | int | float | bool | None
 
-# A node that hangs delays `wait_for_job` by this much, and by the response timeout.
-LONG_POLL_SECONDS = 10.0
+# A node that hangs delays a call that waits by this much, and by the response timeout.
+LONG_POLL_SECONDS = 2.0
+# A node waits up to three times 3 s for the confirmations of a deletion.
+ERASURE_SECONDS = 9.0
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
 
 
@@ -37,6 +40,20 @@ def format_job_path(job_id: str) -> str:
     return f"/v1/jobs/{job_id}"
 
 
+def read_access(config_path: Path, token: str | None) -> ClusterAccess:
+    config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
+    if token is None:
+        token_path = config_path.parent / config.get("token_file", "token")
+        token = token_path.read_text(encoding="utf-8-sig").strip()
+    ca_file = config.get("http_ca_file", config.get("http_certificate_file", "http.crt"))
+    addresses = [node["http_address"] for node in config["nodes"]]
+    return ClusterAccess(addresses, token, config_path.parent / ca_file)
+
+
+def is_pending(job: Job) -> bool:
+    return job["state"] in ("queued", "running")
+
+
 class Client:
     """Sends each request to one node, and to the others while its outcome is unknown.
 
@@ -53,7 +70,7 @@ class Client:
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
         """`addresses` are the nodes' `host:port`. Those outside loopback get HTTPS."""
-        self._transport = FailoverTransport(addresses, token, ca_file, retry_timeout)
+        self._transport = FailoverTransport(ClusterAccess(addresses, token, ca_file), retry_timeout)
 
     @classmethod
     def from_config(
@@ -63,20 +80,20 @@ class Client:
         token: str | None = None,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> "Client":
-        """Reads a cluster.toml, by default $NEROLI_CONFIG, and the files that it names."""
+        """Reads a cluster.toml, by default $NEROLI_CONFIG, and the files that it names.
+
+        It reads them again whenever no node answers.
+        """
         path = path or os.environ.get("NEROLI_CONFIG")
         if not path:
             raise ValueError("pass the path of a cluster.toml, or set NEROLI_CONFIG")
-        config_path = Path(path)
-        config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-        if token is None:
-            token_path = config_path.parent / config.get("token_file", "token")
-            token = token_path.read_text(encoding="utf-8-sig").strip()
-        ca_file = config.get("http_ca_file", config.get("http_certificate_file", "http.crt"))
-        addresses = [node["http_address"] for node in config["nodes"]]
-        return cls(
-            addresses, token, ca_file=config_path.parent / ca_file, retry_timeout=retry_timeout
+        config_path = Path(path).absolute()
+        access = read_access(config_path, token)
+        client = cls(
+            access.addresses, access.token, ca_file=access.ca_file, retry_timeout=retry_timeout
         )
+        client._transport.read_access = lambda: read_access(config_path, token)
+        return client
 
     def submit_job(
         self,
@@ -95,6 +112,9 @@ class Client:
         content_type = "text/plain"
         if isinstance(puzzle, Path):
             body = puzzle.read_bytes()
+            options["name"] = options.get("name") or os.fsencode(puzzle.stem).decode(
+                errors="replace"
+            )
         elif isinstance(puzzle, str):
             body = puzzle.encode()
         else:
@@ -102,14 +122,20 @@ class Client:
         key = str(uuid.uuid4()) if idempotency_key is None else idempotency_key
         # http.client writes a header as Latin-1, and a node reads it as UTF-8.
         headers = {"Content-Type": content_type, "Idempotency-Key": key.encode().decode("latin-1")}
-        target = format_target("/v1/jobs", {**options, "wait": wait})
+        deadline = time.monotonic() + (wait or 0)
+        server_wait = min(wait or 0, LONG_POLL_SECONDS)
+        target = format_target("/v1/jobs", {**options, "wait": server_wait})
         try:
             job: Job = self._transport.send_request(
-                "POST", target, "state", body, headers, server_wait=max(0, wait or 0)
+                "POST", target, "state", body, headers, server_wait=max(0, server_wait)
             )
         except UnavailableError as error:
             error.idempotency_key = key
             raise
+        # The job is accepted, so an outage must not hide its ID.
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            while is_pending(job) and time.monotonic() < deadline:
+                job = self._poll_job(job["id"], deadline)
         return job
 
     def get_job(self, job_id: str) -> Job:
@@ -118,24 +144,22 @@ class Client:
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is complete, cancelled or failed, or raises TimeoutError.
 
-        A node that hangs can delay that error by 3 s.
+        Each node that hangs can delay that error by a few seconds.
         """
         deadline = time.monotonic() + timeout
-        while True:
-            remaining_seconds = max(0, deadline - time.monotonic())
-            wait = round(min(LONG_POLL_SECONDS, remaining_seconds), 3)
-            target = format_target(format_job_path(job_id), {"wait": wait})
-            job: Job = self._transport.send_request(
-                "GET",
-                target,
-                "state",
-                server_wait=wait,
-                timeout=remaining_seconds + INITIAL_RESPONSE_TIMEOUT_SECONDS,
-            )
-            if job["state"] not in ("queued", "running"):
-                return job
+        while is_pending(job := self._poll_job(job_id, deadline)):
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"job {job['id']} is {job['state']} after timeout={timeout} s")
+        return job
+
+    def _poll_job(self, job_id: str, deadline: float) -> Job:
+        remaining_seconds = max(0, deadline - time.monotonic())
+        wait = round(min(LONG_POLL_SECONDS, remaining_seconds), 3)
+        target = format_target(format_job_path(job_id), {"wait": wait})
+        reply = self._transport.send_request(
+            "GET", target, "state", server_wait=wait, timeout=remaining_seconds
+        )
+        return cast(Job, reply)
 
     def list_jobs(self, **filters: OptionValue) -> Iterator[Job]:
         """Yields the jobs of all pages. `filters` are the query parameters of GET /v1/jobs."""
@@ -156,6 +180,6 @@ class Client:
     def delete_job(self, job_id: str) -> Deletion:
         """Deletes the job forever. Repeat the call until the reply's two lists are empty."""
         reply = self._transport.send_request(
-            "DELETE", format_job_path(job_id), "unconfirmed_nodes", server_wait=LONG_POLL_SECONDS
+            "DELETE", format_job_path(job_id), "unconfirmed_nodes", server_wait=ERASURE_SECONDS
         )
         return cast(Deletion, reply)

@@ -17,8 +17,6 @@ namespace {
 
 using client::Json;
 
-constexpr std::size_t kMaxDeletionBatchSize = 1000;
-
 // Prints the outcome of each job, and collects the machines that have not confirmed.
 class DeletionReport {
  public:
@@ -68,16 +66,10 @@ class DeletionReport {
   ExitStatus exit_status_ = ExitStatus::kSuccess;
 };
 
-// Newest first, so that no queued job starts because an older one is deleted.
 std::vector<Json> list_tagged_jobs(client::JobClient& client, const std::string& tag) {
   std::vector<Json> job_ids;
-  for (const std::string& listed_tag : {format_duplicate_check_tag(tag), tag}) {
-    client.list_jobs({{"tag", listed_tag}, {"limit", std::to_string(kMaxPageSize)}},
-                     [&](const Json& job) {
-                       job_ids.push_back(job.at("id"));
-                       return true;
-                     });
-  }
+  visit_selected_jobs(client, {{"tag", tag}},
+                      [&](const Json& job) { job_ids.push_back(job.at("id")); });
   if (job_ids.empty()) print_warning("no job has this tag");
   return job_ids;
 }
@@ -92,11 +84,7 @@ ExitStatus run_delete(const Options& options) {
       has_tag ? list_tagged_jobs(client, options.tag)
               : std::vector<Json>(options.job_ids.begin(), options.job_ids.end());
   DeletionReport report(options);
-  for (std::size_t index = 0; index < job_ids.size(); index += kMaxDeletionBatchSize) {
-    const auto batch =
-        std::span(job_ids).subspan(index, std::min(kMaxDeletionBatchSize, job_ids.size() - index));
-    report.add_reply(batch, client.delete_jobs(batch));
-  }
+  if (!job_ids.empty()) report.add_reply(job_ids, client.delete_jobs(job_ids));
   // The jobs that an earlier command has deleted no longer have the tag.
   if (has_tag) report.add_reply({}, client.delete_jobs({}));
   if (job_ids.empty()) report.print_json_line(Json::object());

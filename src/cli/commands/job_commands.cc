@@ -24,7 +24,6 @@ void print_job_state(const Json& job, const Options& options) {
                                                      describe_job_state(job))));
 }
 
-// Newest first, so that no queued job starts because an older one is cancelled.
 std::vector<Json> list_cancellable_jobs(client::JobClient& client, client::QueryParameters filter) {
   if (std::ranges::all_of(filter, [](const auto& item) { return item.second.empty(); })) {
     throw InputError("pass job IDs, --tag, --name or --state (see --help)");
@@ -34,11 +33,9 @@ std::vector<Json> list_cancellable_jobs(client::JobClient& client, client::Query
   if (filter["state"].find_first_not_of(',') == std::string::npos) {
     throw InputError(fmt::format("--state \"{}\" names no state", filter["state"]));
   }
-  filter["limit"] = std::to_string(kMaxPageSize);
   std::vector<Json> job_ids;
-  client.list_jobs(filter, [&](const Json& job) {
+  visit_selected_jobs(client, std::move(filter), [&](const Json& job) {
     if (client::is_pending_job(job)) job_ids.push_back(job.at("id"));
-    return true;
   });
   if (job_ids.empty()) print_warning("no queued or running job matches");
   return job_ids;

@@ -18,6 +18,7 @@
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
 #include "jobs/job_record.h"
+#include "jobs/job_service.h"
 #include "node/api_tokens.h"
 #include "node/data_directory.h"
 #include "puzzle/canonical_form.h"
@@ -275,6 +276,20 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
 
 std::string format_duplicate_check_tag(std::string_view tag) {
   return fmt::format("duplicate-check-{:016x}", compute_record_digest(tag));
+}
+
+void visit_selected_jobs(client::JobClient& client, client::QueryParameters filter,
+                         const std::function<void(const client::Json&)>& visit_job) {
+  filter["limit"] = std::to_string(kMaxPageSize);
+  std::vector<std::string> tags{filter["tag"]};
+  if (!tags.front().empty()) tags.insert(tags.begin(), format_duplicate_check_tag(tags.front()));
+  for (const std::string& tag : tags) {
+    filter["tag"] = tag;
+    client.list_jobs(filter, [&](const client::Json& job) {
+      visit_job(job);
+      return true;
+    });
+  }
 }
 
 }  // namespace neroli::cli

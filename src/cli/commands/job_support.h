@@ -71,7 +71,12 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
                         const PackProgress& pack = {});
 
 // Returns the tag of the jobs that compare the cards of the pack `tag`. That one lists each card
-// once, and `delete --tag` deletes both.
+// once.
 std::string format_duplicate_check_tag(std::string_view tag);
+
+// Visits the jobs that a command's `filter` selects, with the duplicate checks of its tag. The
+// newest come first, so that no queued job starts because the command has ended an older one.
+void visit_selected_jobs(client::JobClient& client, client::QueryParameters filter,
+                         const std::function<void(const client::Json&)>& visit_job);
 
 }  // namespace neroli::cli
