@@ -32,7 +32,7 @@ class NodeMemberService : public MemberService {
   SearchNode& get_node() { return node_; }
 
   void hand_over_searches(std::function<void()> completion) override {
-    planned_stop_ = std::make_unique<PlannedStop>(node_, std::nullopt, std::move(completion));
+    planned_stop_.request_stop(std::move(completion));
   }
 
   void remove_deleted_jobs(JobIdsCallback callback) override {
@@ -67,7 +67,7 @@ class NodeMemberService : public MemberService {
   MemberHost& host_;
   SearchNode node_;
   std::function<bool(const std::string&)> is_job_removable_;
-  std::unique_ptr<PlannedStop> planned_stop_;
+  PlannedStop planned_stop_{node_, std::nullopt};  // Only a worker uses it.
   std::uint64_t sweep_count_ = 0;
   std::unique_ptr<Timer> sweep_timer_;
 };
@@ -100,8 +100,7 @@ class NodeSearchService : public SearchService {
     const std::string job_id = request.job_id;
     if (jobs_.contains(job_id)) return;
     // The next driver starts it. A job that this node has taken over must be passed on.
-    if (planned_stop_ && !planned_stop_->admits_new_jobs() && request.earlier_driver_count == 0)
-      return;
+    if (!planned_stop_.admits_new_jobs() && request.earlier_driver_count == 0) return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
       exclusions_.record_failure(create_link_failure(
           node_.get_resources().node_id, *lost_id,
@@ -120,15 +119,7 @@ class NodeSearchService : public SearchService {
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    PlannedStop::DrivenJobs driven_jobs{
-        .request_handover =
-            [this](const std::string& job_id) {
-              return handle_leave(job_id, node_.get_resources().node_id);
-            },
-        .find_driver_id = std::bind_front(&SearchHost::find_driver_id, &host_),
-        .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
-    planned_stop_ =
-        std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
+    planned_stop_.request_stop(std::move(completion));
   }
 
   void remove_deleted_jobs(JobIdsCallback callback) override {
@@ -165,6 +156,15 @@ class NodeSearchService : public SearchService {
   }
 
  private:
+  PlannedStop::DrivenJobs describe_driven_jobs() {
+    return {.request_handover =
+                [this](const std::string& job_id) {
+                  return handle_leave(job_id, node_.get_resources().node_id);
+                },
+            .find_driver_id = std::bind_front(&SearchHost::find_driver_id, &host_),
+            .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
+  }
+
   // Returns whether this node drives the job, and its search still needs `node_id`.
   bool handle_leave(const std::string& job_id, NodeId node_id) {
     const auto job = jobs_.find(job_id);
@@ -191,7 +191,7 @@ class NodeSearchService : public SearchService {
   ExclusionList exclusions_;
   std::map<std::string, RunningJob> jobs_;
   std::map<std::string, TimePoint> commit_deadlines_;  // By recently ended large job.
-  std::unique_ptr<PlannedStop> planned_stop_;
+  PlannedStop planned_stop_{node_, describe_driven_jobs()};
 };
 
 }  // namespace

@@ -114,7 +114,8 @@ class MemberService {
  public:
   virtual ~MemberService() = default;
   // Moves this node's part of every distributed search to other nodes, and takes no new part. Runs
-  // `completion` when the node can stop without losing such work. Call it at most once.
+  // `completion` when the node can stop without losing such work. A resize and a signal can both
+  // call it, in any order.
   virtual void hand_over_searches(std::function<void()> completion) = 0;
 
   // Ends the members of deleted jobs, and starts to remove their files. Then passes the IDs of all

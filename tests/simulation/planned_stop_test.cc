@@ -54,6 +54,23 @@ Scenario create_narrowing_scenario() {
   return scenario;
 }
 
+// A resize and a signal each request a stop. The delays put the second one before the first poll,
+// during a poll, and after the release.
+TEST(PlannedStopTest, EachOfTwoRequestsCompletesOnce) {
+  for (const Duration delay : {0ms, 100ms, 20'000ms}) {
+    SCOPED_TRACE(testing::Message() << "delay_milliseconds=" << delay / 1ms);
+    RunningJob job(create_long_job_scenario(3, 1));
+    job.simulator.pause_node(0);
+    job.simulator.schedule_action(200ms, [&] { job.simulator.resume_node(0); });
+    int completion_count = 0;
+    job.cluster.hand_over_searches(2, [&] { ++completion_count; });
+    job.simulator.run_for(delay);
+    terminate_nodes(job, {2});
+    EXPECT_EQ(completion_count, 1);
+    expect_no_repeated_work(job, 0);
+  }
+}
+
 TEST(PlannedStopTest, SuspensionOfASearchThatNarrowsToOneNodeRepeatsNoLookahead) {
   const auto wait_for_width = [](LargeJob& job, bool is_distributed) {
     return job.wait_for_job(0, [=](const Job& running) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace neroli {
 namespace {
 
@@ -14,15 +16,23 @@ constexpr int kMaxExchangePollCount = 10;
 
 }  // namespace
 
-PlannedStop::PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
-                         std::function<void()> completion)
-    : node_(node), driven_jobs_(std::move(driven_jobs)), completion_(std::move(completion)) {
-  node.begin_stop();
-  for (const auto& [job_id, driver_id] : node.list_drivers()) {
+void PlannedStop::request_stop(std::function<void()> completion) {
+  completions_.push_back(std::move(completion));
+  if (completions_.size() > 1) return;
+  CHECK(running_poll_count_ == 0, "a stop begins with running_poll_count={}", running_poll_count_);
+  node_.begin_stop();
+  lost_drivers_.clear();
+  is_released_ = false;
+  exchange_poll_count_ = 0;
+  for (const auto& [job_id, driver_id] : node_.list_drivers()) {
     driverless_poll_counts_[job_id] = 0;
     initial_job_ids_.insert(job_id);
   }
   schedule_poll({});
+}
+
+void PlannedStop::finish_stop() {
+  for (const auto& completion : std::exchange(completions_, {})) completion();
 }
 
 // Adds the searches that have started or grown on this node since the stop began.
@@ -70,7 +80,7 @@ void PlannedStop::schedule_poll(Duration delay) {
       add_released_jobs(driver_ids);
     is_released_ = !must_stay;
     if (driverless_poll_counts_.empty())
-      return must_stay ? schedule_poll(kLeavePollInterval) : completion_();
+      return must_stay ? schedule_poll(kLeavePollInterval) : finish_stop();
     for (const auto& [job_id, count] : driverless_poll_counts_) {
       // A successor invites this node only once its AdmissionQueue has granted the job.
       const auto successor_id =

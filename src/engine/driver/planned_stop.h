@@ -7,13 +7,14 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "engine/member/search_node.h"
 
 namespace neroli {
 
-// Asks the drivers of a node's searches to take its work, and waits until they have. It must live
-// as long as the node.
+// Asks the drivers of a node's searches to take its work, and waits until they have. Its calls in
+// flight refer to it, so it must live as long as the node.
 class PlannedStop {
  public:
   // The jobs that the node itself drives. A worker has none.
@@ -24,10 +25,14 @@ class PlannedStop {
     std::function<bool()> has_uncommitted_outcome;
   };
 
+  PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs)
+      : node_(node), driven_jobs_(std::move(driven_jobs)) {}
+  PlannedStop(const PlannedStop&) = delete;
+  PlannedStop& operator=(const PlannedStop&) = delete;
+
   // Runs `completion` once, when no driver needs this node any more or answers, and no outcome
-  // is pending.
-  PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
-              std::function<void()> completion);
+  // is pending. A call during a stop waits for the same release.
+  void request_stop(std::function<void()> completion);
 
   // Returns false once only jobs that started or grew after the signal delay the stop. A long queue
   // would otherwise prolong it to its timeout.
@@ -37,12 +42,14 @@ class PlannedStop {
   void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
   void add_released_jobs(const std::map<std::string, NodeId>& driver_ids);
   bool extend_for_exchange();
+  void finish_stop();
   void schedule_poll(Duration delay);
   void poll_driver(const std::string& job_id, NodeId driver_id);
 
   SearchNode& node_;
   std::optional<DrivenJobs> driven_jobs_;
-  std::function<void()> completion_;
+  // One for a signal, and one for a resize. A poll is scheduled or in flight while there is any.
+  std::vector<std::function<void()>> completions_;
   std::set<std::string> initial_job_ids_;
   bool admits_new_jobs_ = true;
   // By unfinished job: how often in a row its last driver has answered that it no longer drives.
