@@ -109,8 +109,8 @@ class CombinedFaults {
     simulator_.run_until([&] { return simulator_.get_event_count() >= event_count; }, 1s);
   }
 
-  void inject_fault(CombinedFault fault, NodeId min_node_id) {
-    const NodeId node_id = random_.draw_integer(min_node_id, machine_count_ - 1);
+  void inject_fault(CombinedFault fault) {
+    const NodeId node_id = draw_node_id();
     const Duration duration = draw_log_uniform(random_, 1ms, 16s);
     if (!cluster_.is_responsive(node_id)) return;
     spdlog::info("FAULT: kind={} node_id={} for {} ms", static_cast<int>(fault), node_id,
@@ -129,12 +129,7 @@ class CombinedFaults {
         return;
       case CombinedFault::kVanishedRun:
         if (++vanished_run_count_ > kMaxVanishedRunCount) return;
-        return simulator_.get_network().set_message_hook([is_done =
-                                                              false](Message& message) mutable {
-          is_done = is_done ||
-                    (message.channel == Channel::kSearchData && divert_routed_run(message.payload));
-          return MessageAction{};
-        });
+        return divert_next_run();
       case CombinedFault::kShortDisk:
         return limit_disk(node_id, duration);
       case CombinedFault::kPause:
@@ -183,6 +178,20 @@ class CombinedFaults {
 
  private:
   NodeId draw_node_id() { return random_.draw_integer(0, machine_count_ - 1); }
+
+  // Half of the time, a machine crashes before the step that lacks the run can end.
+  void divert_next_run() {
+    simulator_.get_network().set_message_hook([this, is_done = false](Message& message) mutable {
+      if (is_done || message.channel != Channel::kSearchData || !divert_routed_run(message.payload))
+        return MessageAction{};
+      is_done = true;
+      if (random_.draw_boolean(0.5)) {
+        simulator_.schedule_action(draw_log_uniform(random_, 100us, 1s),
+                                   [this] { inject_fault(CombinedFault::kCrash); });
+      }
+      return MessageAction{};
+    });
+  }
 
   std::vector<NodeId> draw_side(NodeId node_id) {
     const double probability = random_.draw_element(std::array{0.0, 0.4});
@@ -252,13 +261,8 @@ CombinedRun draw_combined_run(std::uint64_t seed, const AimedPuzzle& aimed, Rand
   run.is_dense = seed % 3 == 0 && scenario.options.node_count < 10;
   if (run.is_dense) scenario.options.work_duration = {50ms, 300ms, 0, 300ms};
   if (run.is_graceful) return run;
-  run.faults.insert(run.faults.end(), {kStop, run.loses_runs ? kVanishedRun : kWipe});
-  if (run.loses_runs) {
-    // Either would hide a vanished run; see the limits in docs/recovery.md.
-    scenario.tuning.handover_timeout = 1h;
-    run.options.max_positions = 0;
-    return run;
-  }
+  run.faults.insert(run.faults.end(), {kStop, kWipe});
+  if (run.loses_runs) run.faults.insert(run.faults.end(), 2, kVanishedRun);
   // Each driver then has another history.
   for (NodeId node_id = 1; scenario.tuning.conversion_depth && node_id < 3; ++node_id)
     scenario.conversion_depths[node_id] = random.draw_integer(0, result.depth_histogram.size());
@@ -272,8 +276,7 @@ CombinedRun draw_combined_run(std::uint64_t seed, const AimedPuzzle& aimed, Rand
 void inject_faults(const CombinedRun& run, Random& random, Cluster& cluster,
                    CombinedFaults& faults) {
   for (std::uint64_t count = run.is_dense ? 100 : random.draw_integer(2, 20); count > 0; --count) {
-    // Only the driver remembers which steps it has rejected.
-    faults.inject_fault(random.draw_element(run.faults), /*min_node_id=*/run.loses_runs ? 1 : 0);
+    faults.inject_fault(random.draw_element(run.faults));
     faults.wait_for_trigger();
     if (run.is_dense && random.draw_boolean(0.8)) faults.wait_for_stops();
   }
@@ -313,15 +316,14 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
   try {
     LargeJob job(run.scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     CombinedFaults faults(job, random);
-    if (!run.is_graceful && !run.loses_runs && run.scenario.tuning.run_memory_bytes &&
-        random.draw_boolean(0.5))
+    if (!run.is_graceful && run.scenario.tuning.run_memory_bytes && random.draw_boolean(0.5))
       job.cluster.simulator.get_disk(2).set_capacity(draw_log_uniform(random, 2000, 100'000));
     std::vector<std::pair<std::string, JobOptions>> jobs{
         {job.submit_job(0, run.options), run.options}};
     wait_for_checked_depth(job, aimed.solved, draw_first_fault_depth(result, random));
     const bool is_distributed = has_reached("engine.add_members");
     // A second job takes machines away from the first.
-    if (!run.loses_runs && random.draw_boolean(0.25)) {
+    if (random.draw_boolean(0.25)) {
       const JobOptions options{.find_hardest_start = true, .force = true};
       const auto priority = random.draw_boolean(0.5) ? JobPriority::kHigh : JobPriority::kNormal;
       jobs.emplace_back(job.submit_job(1, options, priority), options);

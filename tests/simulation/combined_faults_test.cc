@@ -3,14 +3,35 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
 #include "tests/simulation/routed_run_loss.h"
 
 namespace neroli::simulation {
 namespace {
+
+// Returns std::nullopt unless `message` is a frame that can have runs.
+std::optional<std::uint64_t> find_exchange_round(const Message& message) {
+  std::string_view payload = message.payload;
+  if (message.channel != Channel::kSearchData ||
+      take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame)
+    return std::nullopt;
+  const auto frame = take_trailer<FrameTrailer>(payload);
+  return has_routed_runs(frame.kind) ? std::optional<std::uint64_t>(frame.round) : std::nullopt;
+}
+
+// A search with a wrong depth need not end.
+bool has_correct_depths(RunningJob& job, NodeId node_id, std::size_t depth) {
+  const std::vector<std::uint64_t> histogram =
+      job.wait_for_depth(node_id, depth).progress.value().depth_histogram;
+  return std::ranges::mismatch(histogram, get_large_job_puzzle().result.depth_histogram).in1 ==
+         histogram.end();
+}
 
 TEST(CombinedFaultsTest, SearchesEqualTheReference) {
   constexpr std::uint64_t kMinSeedCount = 48;
@@ -21,7 +42,8 @@ TEST(CombinedFaultsTest, SearchesEqualTheReference) {
       {"engine.replay_continuation", "engine.collect_later_batch"},
       {"engine.evacuate_entry", "engine.spill"},
       {"engine.retire_member", "engine.interrupt_step", "engine.recovery"},
-      {"engine.reuse_cached_tasks", "engine.continue_step"}};
+      {"engine.reuse_cached_tasks", "engine.continue_step"},
+      {"engine.digest_mismatch", "engine.replay_step"}};
   for (std::uint64_t seed = 1;
        seed <= (missing_combinations.empty() ? kMinSeedCount : kMaxSeedCount); ++seed) {
     auto earlier_counts = get_probe_counts();
@@ -36,10 +58,32 @@ TEST(CombinedFaultsTest, SearchesEqualTheReference) {
   EXPECT_EQ(missing_combinations, decltype(missing_combinations)());
 }
 
-// In this seed, a node misses a mismatch, and lists its snapshot again after a later one.
-TEST(CombinedFaultsTest, SecondRollbackDoesNotResumeFromASnapshotOfARejectedStep) {
-  const RepresentationCheck check = check_combined_faults(91020);
-  EXPECT_EQ(check.error + check.difference, "");
+// The machine crashes before the digests of the step that lacks the run are compared. Its ranges
+// are then replayed, and replayed candidates have other digests. Node 0 is the driver.
+TEST(CombinedFaultsTest, LossOfAMachineDoesNotHideAVanishedRun) {
+  for (const NodeId lost_id : {0, 2}) {
+    for (std::size_t depth = 20; depth < 26; ++depth) {
+      SCOPED_TRACE(testing::Message() << "lost_id=" << lost_id << " depth=" << depth);
+      RunningJob job(create_large_job_scenario(3, 1), depth);
+      std::optional<std::uint64_t> damaged_round;
+      bool has_ended_round = false;  // On node 1.
+      job.network.set_message_hook([&](Message& message) {
+        const std::optional<std::uint64_t> round = find_exchange_round(message);
+        if (round && message.receiver == 1 && round == damaged_round.value_or(*round) &&
+            divert_routed_run(message.payload))
+          damaged_round = round;
+        const bool is_later = damaged_round && round > damaged_round;
+        has_ended_round |= is_later && message.sender == 1;
+        return MessageAction{.copy_count = is_later ? 0U : 1U};
+      });
+      ASSERT_TRUE(job.simulator.run_until(
+          [&] { return has_ended_round || job.count_probes("engine.digest_mismatch") > 0; }, 60s));
+      job.network.set_message_hook(nullptr);
+      job.simulator.crash_node(lost_id);
+      ASSERT_TRUE(has_correct_depths(job, /*node_id=*/1, depth + 10));
+      job.verify_result(1);
+    }
+  }
 }
 
 // The lost driver's ranges are replayed, so the candidates of the resumed step cannot be compared.
@@ -58,11 +102,7 @@ TEST(CombinedFaultsTest, NewDriverDoesNotResumeFromASavedSnapshotOfARejectedStep
         job.simulator.run_until([&] { return job.count_probes("engine.rejected_step") > 0; }, 60s));
     job.network.set_message_hook(nullptr);
     job.simulator.crash_node(0);
-    const std::vector<std::uint64_t> histogram =
-        job.wait_for_depth(1, depth + 10).progress.value().depth_histogram;
-    ASSERT_EQ(std::ranges::mismatch(histogram, get_large_job_puzzle().result.depth_histogram).in1,
-              histogram.end())
-        << "depth=" << depth;
+    ASSERT_TRUE(has_correct_depths(job, /*node_id=*/1, depth + 10)) << "depth=" << depth;
     job.verify_result(1);
   }
 }

@@ -5,6 +5,7 @@
 #include "engine/exchange/attempt_frame.h"
 #include "engine/log/search_log.h"
 #include "engine/protocol/routed_run.h"
+#include "engine/protocol/run_checksum.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -561,41 +562,76 @@ TEST(ReplayTest, InputWithAWrongDigestIsNotUsedAgain) {
   EXPECT_GT(job.count_probes("engine.digest_mismatch"), 0);
 }
 
-TEST(ReplayTest, ResumptionVerifiesAnInputThatNoStepHasRead) {
+TEST(ReplayTest, FailureInTheNextStepDoesNotHideAWrongRole) {
   for (const bool loses_member : {false, true}) {
     SCOPED_TRACE(testing::Message() << "loses_member=" << loses_member);
     RunningJob job(create_long_job_scenario(5, 1), 60);
     change_role_of_next_run(job);
-    job.wait_for_depth(0, 61);
+    job.wait_for_job(0, [&](const Job& shown) {
+      return shown.progress.value().depth_histogram.size() > 61 ||
+             job.count_probes("engine.digest_mismatch") > 0;
+    });
     job.simulator.run_for(50ms);
-    ASSERT_EQ(job.count_probes("engine.digest_mismatch"), 0);
     loses_member ? job.simulator.crash_node(4) : job.network.reset_connections(0, 4);
     job.verify_result(0);
     EXPECT_EQ(job.count_probes("engine.rejected_step"), 1);
   }
 }
 
-TEST(ReplayTest, SnapshotWithAWrongRunButValidFileChecksumsIsRemoved) {
-  Scenario scenario = create_long_job_scenario(1, 1);
-  scenario.tuning.solo_snapshot_interval = 2s;
-  RunningJob job(scenario, 50);
+// Restarts a sole node with the snapshots that `edit_snapshot` has changed, in files whose own
+// checksums are valid. It receives the header, and the bytes of each block.
+void restart_with_edited_snapshots(
+    RunningJob& job,
+    const std::function<void(wire::EntryHeader&, std::vector<std::string>&)>& edit_snapshot) {
   job.simulator.crash_node(0);
   const std::unique_ptr<FileSystem> file_system = job.simulator.get_disk(0).mount_file_system();
-  for (const LogEntry& entry : read_log_files(*file_system)) {
+  for (LogEntry& entry : read_log_files(*file_system)) {
     if (entry.header.kind() != wire::ENTRY_KIND_SNAPSHOT) continue;
     std::vector<LogBlock> blocks = entry.content.blocks;
+    std::vector<std::string> contents(blocks.size());
+    std::ranges::transform(blocks, contents.begin(),
+                           std::bind_front(&SegmentFile::read_block, entry.content.file));
+    edit_snapshot(entry.header, contents);
     std::string buffer = SegmentFile::create_buffer();
-    for (LogBlock& block : blocks) {
-      const std::string bytes = entry.content.file->read_block(block);
-      block.offset = buffer.size();
-      buffer += bytes;
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      blocks[index].offset = buffer.size();
+      blocks[index].size = contents[index].size();
+      buffer += contents[index];
     }
-    buffer[blocks.at(0).offset] ^= 1;  // In the first run's checksum.
     SegmentFile file(*file_system, entry.content.file->get_name());
     file.append_blocks(buffer, blocks);
     file.append_footer(entry.header, blocks);
   }
   job.simulator.start_node(0);
+}
+
+Scenario create_sole_node_scenario() {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.solo_snapshot_interval = 2s;
+  return scenario;
+}
+
+// The header agrees with the content, as after a wrong plan of a replay.
+TEST(ReplayTest, ResumptionVerifiesAnInputThatNoStepHasRead) {
+  RunningJob job(create_sole_node_scenario(), 50);
+  restart_with_edited_snapshots(job, [](wire::EntryHeader& header, auto& contents) {
+    std::string_view remainder = contents.back();
+    const auto trailer = take_trailer<RoutedRunTrailer>(remainder);
+    std::string_view bytes = take_suffix(remainder, trailer.size);
+    header.set_content_checksum(
+        header.content_checksum() -
+        compute_run_checksum(kRunRoles.at(trailer.role), parse_run(bytes).digest));
+    contents.back().resize(remainder.size());
+  });
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.rejected_step"), 0);
+}
+
+TEST(ReplayTest, SnapshotWithAWrongRunButValidFileChecksumsIsRemoved) {
+  RunningJob job(create_sole_node_scenario(), 50);
+  restart_with_edited_snapshots(job, [](wire::EntryHeader& /*header*/, auto& contents) {
+    contents.at(0)[0] ^= 1;  // In the first run's checksum.
+  });
   job.verify_result(0);
   EXPECT_GT(job.count_probes("engine.damaged_log_entry"), 0);
   EXPECT_EQ(job.count_probes("engine.rejected_step"), 0);

@@ -168,8 +168,8 @@ bool damage_candidates(Damage damage, const FrameTrailer& frame, std::string_vie
   return has_candidates;
 }
 
-// The members lack candidates in one step, and cut that step before its digests are compared.
-// The parameter is the depth.
+// The members have wrong candidates in one step. With a bit error, they cut that step before its
+// digests are compared. The parameter is the depth.
 class CutOfWrongInputTest : public ::testing::TestWithParam<std::size_t> {
  protected:
   static Scenario create_scenario() {
@@ -207,9 +207,18 @@ class CutOfWrongInputTest : public ::testing::TestWithParam<std::size_t> {
     job_.verify_result(node_id);
   }
 
+  void lose_member_after(Damage damage) {
+    damage_ = damage;
+    ASSERT_TRUE(job_.simulator.run_until(
+        [&] { return has_cut_report_ || job_.count_probes("engine.digest_mismatch") > 0; }, 60s));
+    job_.simulator.crash_node(2);
+    verify_result(0);
+    EXPECT_GT(job_.count_probes("engine.digest_mismatch"), 0);
+  }
+
   RunningJob job_{create_scenario(), GetParam()};
   std::optional<std::uint64_t> damaged_round_;
-  Damage damage_ = Damage::kOmission;
+  Damage damage_ = Damage::kBitError;
   bool has_cut_report_ = false;  // A member has finished its tasks of the next round.
 };
 
@@ -233,19 +242,16 @@ TEST_P(CutOfWrongInputTest, ResumptionComparesTheReplacedInput) {
 }
 
 TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideAWrongRole) {
-  damage_ = Damage::kWrongRole;
-  ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
-  job_.simulator.crash_node(2);
-  verify_result(0);
+  lose_member_after(Damage::kWrongRole);
+}
+
+TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideAnOmission) {
+  lose_member_after(Damage::kOmission);
 }
 
 // Recomputed candidates have other digests, so only each member's own digests show this.
 TEST_P(CutOfWrongInputTest, LossOfAMemberDoesNotHideABitError) {
-  damage_ = Damage::kBitError;
-  ASSERT_TRUE(job_.simulator.run_until([&] { return has_cut_report_; }, 60s));
-  job_.simulator.crash_node(2);
-  verify_result(0);
-  EXPECT_GT(job_.count_probes("engine.rejected_step"), 0);
+  lose_member_after(Damage::kBitError);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, CutOfWrongInputTest, ::testing::Values(30, 41, 52));

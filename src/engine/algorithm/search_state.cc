@@ -45,6 +45,13 @@ bool reads_role(wire::RoundAction action, RunRole role) {
   return action != wire::ROUND_ACTION_SELECT_HARDEST || role == kOlderRole;
 }
 
+// A continuation reports the output of the depth's earlier steps in the retained roles.
+KeyDigest get_read_digest(const wire::SearchState& state, const wire::RoundSummary& summary,
+                          RunRole role) {
+  return get_digest(summary.read_digests(),
+                    is_continuation(state, state.step()) ? swap_retention(role) : role);
+}
+
 bool has_matrices(const wire::SearchState& state) {
   return RepresentationChoice::decode_id(state.representation_id()).kind ==
          RepresentationKind::kMatrices;
@@ -283,19 +290,14 @@ std::uint64_t get_input_representation_id(const wire::SearchState& state, std::u
       .representation_id();
 }
 
-SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
-                          const wire::RoundSummary& summary) {
+SumList compute_output_digests(const wire::SearchState& state, const wire::RoundSummary& summary) {
   SumList next_digests = summary.written_digests();
-  const bool continues = is_continuation(state, state.step());
   for (const RunRole role : kRunRoles) {
     if (!reads_role(state.action(), role)) continue;
-    // A continuation reports the output of the depth's earlier steps in the retained roles.
-    const KeyDigest read =
-        get_digest(summary.read_digests(), continues ? swap_retention(role) : role);
-    compare_digests(state, role, read, get_digest(expected_digests, role));
+    const KeyDigest read = get_read_digest(state, summary, role);
     if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
       add_digest(next_digests, kCandidateRole, read);
-    } else if (continues) {
+    } else if (is_continuation(state, state.step())) {
       if (role < kRetainedOlderRole) add_digest(next_digests, role, read);
     } else if (const std::optional<RunRole> next_role = get_next_role(role);
                next_role && state.action() == wire::ROUND_ACTION_STEP) {
@@ -303,6 +305,16 @@ SumList verify_step_input(const wire::SearchState& state, const SumList& expecte
     }
   }
   return next_digests;
+}
+
+SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
+                          const wire::RoundSummary& summary) {
+  for (const RunRole role : kRunRoles) {
+    if (!reads_role(state.action(), role)) continue;
+    compare_digests(state, role, get_read_digest(state, summary, role),
+                    get_digest(expected_digests, role));
+  }
+  return compute_output_digests(state, summary);
 }
 
 void verify_restored_input(const wire::SearchState& state, const wire::RoundSummary& summary,

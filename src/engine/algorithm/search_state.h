@@ -21,8 +21,11 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
 // Returns the representation of the runs that `step` reads. Precondition: step <= state.step.
 std::uint64_t get_input_representation_id(const wire::SearchState& state, std::uint64_t step);
 
-// Returns the digests of the runs that the step of `state` has left for the next one. Throws
-// CorruptDataError unless it has read `expected_digests`.
+// Returns the digests of the runs that the reporting members have left for the step after that of
+// `state`.
+SumList compute_output_digests(const wire::SearchState& state, const wire::RoundSummary& summary);
+
+// The same for all members. Throws CorruptDataError unless they have read `expected_digests`.
 SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
                           const wire::RoundSummary& summary);
 

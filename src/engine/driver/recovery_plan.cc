@@ -151,7 +151,9 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
     }
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
-    is_due = replay.checkpoint_step != state.step();
+    // A node that knows of a later checkpoint has declined the copies of this one.
+    is_due = replay.checkpoint_step != state.step() ||
+             find_newest_state(input).checkpoint_step() > state.step();
   }
   if (!is_due || node.node_count == 1 || !is_checkpoint_useful(state, node.tuning)) return;
   // The resumed input of matrices can have seeds, so its snapshot would be whole: over twice the

@@ -61,6 +61,27 @@ TEST(RecoveryPlanTest, FailureAfterARollbackSkipsTheSnapshotOfARejectedStep) {
   EXPECT_EQ(plan.join.value().state().step(), 5);
 }
 
+TEST(RecoveryPlanTest, RollbackToAReplacedCheckpointRequestsANewOne) {
+  for (const bool is_replaced : {false, true}) {
+    const auto checkpoint = create_snapshot_of_epoch(0, 5, wire::SUSPENSION_NONE);
+    checkpoint->header.set_is_checkpoint(true);
+    checkpoint->header.mutable_state()->set_checkpoint_step(1);
+    // Its listed state is all that remains of step 9.
+    const auto later = create_snapshot_of_epoch(0, 9, wire::SUSPENSION_NONE);
+    later->header.clear_covered();
+    later->header.mutable_state()->set_checkpoint_step(is_replaced ? 8 : 5);
+    RecoveryInput input{
+        .replies = {}, .members = {wire::MemberId()}, .job_digest = compute_job_digest({})};
+    encode_listing({later, checkpoint}, input.job_digest, input.replies[0]);
+    NodeResources node;
+    node.memory.thread_count = 1;
+    node.node_count = 3;
+    const wire::SearchState state = plan_recovery(input, node).join.value().state();
+    EXPECT_EQ(state.step(), 5);
+    EXPECT_EQ(state.pending_checkpoint_step(), is_replaced ? 5 : 0);
+  }
+}
+
 TEST(RecoveryPlanTest, SuspendedStateOfAnEarlierAttemptHasNoPrecedence) {
   const RecoveryPlan plan = plan_after_rollback(wire::SUSPENSION_COMPLETE, /*next_epoch=*/3);
   EXPECT_EQ(plan.join.value().state().step(), 9);

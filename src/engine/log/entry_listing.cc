@@ -61,6 +61,8 @@ void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::In
     listed.clear_expanded_count();
     listed.clear_recovery_count();
     listed.clear_job_digest();
+    listed.clear_content_checksum();
+    listed.clear_destination_checksums();
     if (header.job_digest() != job_digest) continue;
     reply.set_logged_recovery_count(
         std::max(reply.logged_recovery_count(), header.recovery_count()));

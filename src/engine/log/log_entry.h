@@ -39,9 +39,6 @@ struct EntryContent {
 struct LogEntry {
   wire::EntryHeader header;
   EntryContent content = {};
-  // Of a StepCut in memory, by role: the digests of the step's input, less those of `content`.
-  std::optional<SumList> cut_digests = {};
-  SumList input_digests = {};  // With cut_digests: those of the runs of that input.
 };
 
 using EntryPointer = std::shared_ptr<const LogEntry>;

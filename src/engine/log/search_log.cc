@@ -27,7 +27,9 @@ constexpr std::uint64_t kMaxSpareSnapshotBytes = std::uint64_t{128} << 20;
 
 std::uint64_t estimate_index_bytes(const LogEntry& entry) {
   return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
-         (entry.header.covered_size() + entry.header.kept_size()) * sizeof(KeyWord);
+         (entry.header.covered_size() + entry.header.kept_size() +
+          entry.header.destination_checksums_size()) *
+             sizeof(KeyWord);
 }
 
 bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
@@ -99,13 +101,6 @@ void SearchLog::replace_kept_snapshot(LogEntry snapshot) {
 }
 
 void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
-
-void SearchLog::remove_rejected_snapshots(std::uint64_t first_step) {
-  remove_kept_snapshots();
-  remove_entries([first_step](const LogEntry& entry) {
-    return is_snapshot(entry) && entry.header.step() >= first_step;
-  });
-}
 
 void SearchLog::evict_kept_snapshot(std::uint64_t attempt_id, std::uint64_t min_step) {
   const auto is_fallback = [&](const auto& element) {

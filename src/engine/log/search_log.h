@@ -90,8 +90,6 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void record_read_error();
   void remove_written_entries();
   void remove_kept_snapshots();
-  // Removes those too, and the saved snapshots and copies from `first_step` on.
-  void remove_rejected_snapshots(std::uint64_t first_step);
   // Removes the saved snapshots that hold a spilled run because their write is pending or failed.
   void remove_spilled_snapshots();
   void remove_deferred_entries();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/protocol/run_checksum.h"
 #include "engine/protocol/search_history.h"
 #include "search/representation_catalog.h"
 
@@ -35,6 +36,7 @@ void convert_to_seed(LogEntry& snapshot) {
   snapshot.content.runs[kCandidateRole] = std::move(input[kPreviousRole]);
   snapshot.content.runs[kPrivateRole] = std::move(input[kOlderRole]);
   snapshot.header.set_is_seed(true);
+  snapshot.header.set_content_checksum(sum_run_checksums(sum_run_digests(snapshot.content.runs)));
 }
 
 std::uint64_t get_input_step(const wire::EntryHeader& header) {

@@ -15,7 +15,7 @@
 namespace neroli {
 
 // Also covers the run format.
-inline constexpr std::uint32_t kLogFormatVersion = 6;
+inline constexpr std::uint32_t kLogFormatVersion = 7;
 
 // The location of consecutive routed runs in a segment file.
 struct LogBlock {

@@ -109,9 +109,6 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (is_storage_failure(failure) || is_corruption(failure) ||
       failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
     job_->step_cache.discard_results();
-  // Another driver would not know that the step's input, and so any cut of it, is wrong.
-  if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH)
-    log_.remove_rejected_snapshots(get_table() ? get_table()->get_state().step() : UINT64_MAX);
   phase_ = Phase::kFailed;
   failure_ = failure;
   links_.close_links(failure);
@@ -364,7 +361,11 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   links_.set_round_duration(elapsed);
   const std::shared_ptr<RoundTable> table = get_table();
   const std::uint32_t old_width = table->get_grid().get_width();
-  if (auto failure = capture_failure(node_.node_id, [&] { table->end_round(summary); })) {
+  const auto verify_and_end_round = [&] {
+    verify_deliveries(summary);
+    table->end_round(summary);
+  };
+  if (auto failure = capture_failure(node_.node_id, verify_and_end_round)) {
     if (is_corruption(*failure)) failure->set_cause(wire::FAILURE_CAUSE_MISMATCH);
     return fail_attempt(*failure);
   }

@@ -149,6 +149,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     RoundPlan plan;
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
+    std::uint64_t received_checksum = 0;  // Of the runs of all tags.
     bool has_lacked_memory = false;
     // The queued tasks read it.
     std::shared_ptr<std::atomic<bool>> is_interrupted = std::make_shared<std::atomic<bool>>();
@@ -215,6 +216,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void remove_failed_input(const RoundTask& task, const wire::Failure& failure);
   void send_routed_runs(TaskResult& result);
   void add_received_run(const ReceivedRun& received);
+  // Throws CorruptDataError unless the member has received the runs that the others have sent it.
+  void verify_deliveries(const wire::RoundSummary& summary) const;
   void send_report();
   void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();

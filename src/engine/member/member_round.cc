@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/member/attempt_member.h"
+#include "engine/protocol/run_checksum.h"
 #include "engine/replay/evacuation.h"
 #include "runtime/file_wait.h"
 
@@ -303,6 +304,11 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
 }
 
 void AttemptMember::send_routed_runs(TaskResult& result) {
+  for (const auto& [destination, checksum] : result.routed_checksums) {
+    if (destination != kNoOwner)
+      add_delivery_checksum(get_table()->get_report(), static_cast<int>(destination), checksum);
+    if (result.tag == kNextRoundTag) round_->log->add_output_checksum(destination, checksum);
+  }
   for (auto& [destination, routed_runs] : result.routed_runs) {
     if (destination != kNoOwner) round_->exchange->send_routed_runs(destination, routed_runs);
     if (result.tag == kNextRoundTag) {
@@ -322,6 +328,8 @@ void AttemptMember::add_received_run(const ReceivedRun& received) {
   }
   const std::shared_ptr<StoredRun>& stored = received.run;
   const std::size_t size = stored->get_byte_count();
+  round_->received_checksum +=
+      compute_run_checksum(kRunRoles[trailer.role], stored->get_digest(), trailer.tag);
   if (trailer.tag >= kFirstCopyTag) {
     round_->log->get_received_copy(trailer.tag).content.runs[trailer.role].push_back(stored);
   } else {
@@ -345,6 +353,15 @@ void AttemptMember::add_received_run(const ReceivedRun& received) {
         if (outcome->failure) fail_attempt(*outcome->failure);
         run_and_advance([&] { unspilled_bytes_ -= size; });
       });
+}
+
+void AttemptMember::verify_deliveries(const wire::RoundSummary& summary) const {
+  const std::shared_ptr<RoundTable> table = get_table();
+  const auto slot = static_cast<int>(table->get_slot());
+  verify_run_checksum(
+      "the runs that a member has received", table->get_state().step(),
+      static_cast<std::uint32_t>(round_->received_checksum),
+      slot < summary.delivery_checksums_size() ? summary.delivery_checksums(slot) : 0);
 }
 
 void AttemptMember::send_report() {

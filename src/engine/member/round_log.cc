@@ -47,6 +47,14 @@ void RoundLog::add_output(Slot destination, std::string routed_runs) {
   if (output_writer_) output_writer_->add_routed_runs(destination, std::move(routed_runs));
 }
 
+void RoundLog::add_output_checksum(Slot destination, std::uint64_t checksum) {
+  if (!output_writer_) return;
+  wire::EntryHeader& header = *plan_.output_header;
+  header.set_content_checksum(header.content_checksum() + checksum);
+  if (destination != kNoOwner)
+    add_sum(*header.mutable_destination_checksums(), static_cast<int>(destination), checksum);
+}
+
 void RoundLog::publish_entries(const wire::SearchState& state) {
   if (output_writer_) {
     wire::EntryHeader& header = *plan_.output_header;

@@ -26,6 +26,7 @@ class RoundLog {
   [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
 
   void add_output(Slot destination, std::string routed_runs);
+  void add_output_checksum(Slot destination, std::uint64_t checksum);
   // Returns the copy that the routed runs of `tag` belong to.
   LogEntry& get_received_copy(RoutedRunTag tag) { return received_copies_[tag]; }
 

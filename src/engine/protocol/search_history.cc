@@ -48,6 +48,9 @@ std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step)
 std::uint64_t get_entry_history_id(const wire::SearchState& state, wire::EntryKind kind,
                                    std::uint64_t step) {
   const std::uint64_t history_id = get_history_id(state, step);
+  if (kind == wire::ENTRY_KIND_OUTPUT &&
+      find_step_span(state, step).action() == wire::ROUND_ACTION_START)
+    return history_id ^ find_step_span(state, step + 1).representation_id();
   if (kind != wire::ENTRY_KIND_OUTPUT || !is_continuation(state, step + 1)) return history_id;
   return history_id ^ hash_boundaries(find_step_span(state, step + 1).continued_intervals());
 }

@@ -18,7 +18,8 @@ const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64
 std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step);
 
 // Returns the ID that an entry of `kind` on `step` has in this history. That of an output entry
-// also depends on the intervals that the step has left unfinished.
+// also depends on the intervals that the step has left unfinished, and on the representation that a
+// start has chosen.
 std::uint64_t get_entry_history_id(const wire::SearchState& state, wire::EntryKind kind,
                                    std::uint64_t step);
 

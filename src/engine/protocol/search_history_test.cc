@@ -115,6 +115,18 @@ TEST(SearchHistoryTest, ReplayOfTheStartKeepsTheFirstRepresentation) {
   EXPECT_EQ(get_history_id(replayed, 0), get_history_id(state, 0));
 }
 
+// Both sides of a partition can run the start of a later phase, and choose differently.
+TEST(SearchHistoryTest, RepresentationThatAStartChoosesEntersTheIdOfItsOutput) {
+  std::set<std::uint64_t> output_ids;
+  for (const std::uint64_t id : {std::uint64_t{0}, kWeightedPositions.encode_id()}) {
+    wire::SearchState state = create_state_at_step_five();
+    append_steps(state, wire::ROUND_ACTION_START, 0, 1);
+    append_steps(state, wire::ROUND_ACTION_STEP, id, 1);
+    output_ids.insert(get_entry_history_id(state, wire::ENTRY_KIND_OUTPUT, 6));
+  }
+  EXPECT_EQ(output_ids.size(), 2);
+}
+
 TEST(SearchHistoryTest, RecoveryIgnoresTheSnapshotOfAnotherPuzzleOrOtherOptions) {
   wire::Invite invite;
   invite.set_canonical_puzzle("first");

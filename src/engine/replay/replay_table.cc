@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/protocol/run_checksum.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
@@ -186,67 +187,34 @@ void ReplayTable::read_snapshot(RoundPlan& plan, std::size_t index,
   const bool is_whole = intervals == decode_intervals(entry->header.covered());
   const bool stays = stays_with_holder(plan_, get_step(index), source);
   if (source.is_seed()) record_probe("engine.replay_seed");
-  if (index == get_open_index() && entry->header.has_seeds()) report_seeds(*entry, is_whole);
-  std::vector digest_indices{static_cast<int>(index) * kSumsPerStep};
-  if (entry->cut_digests && is_whole) {
-    report_expected_content(*entry);
-    digest_indices.push_back(get_cut_error_index());
-  }
+  if (index == get_open_index() && entry->header.has_seeds()) get_report().set_has_seeds(true);
+  const int digest_index = static_cast<int>(index) * kSumsPerStep;
+  // No round has verified what the tasks of a cut have read, so even a part needs its checksum.
+  const bool is_verified = is_whole || entry->header.has_seeds();
+  std::uint64_t expected_checksum = entry->header.content_checksum();
   EntryContent content = entry->content;
   if (!content.file && is_whole && (stays || phase_ == Phase::kLoad)) {
     const SumList digests = sum_run_digests(content.runs);
-    for (const int digest_index : digest_indices)
-      add_sums(*get_report().mutable_loaded_digests(), digests, digest_index);
+    add_sums(*get_report().mutable_loaded_digests(), digests, digest_index);
+    expected_checksum -= sum_run_checksums(digests);
     move_runs(std::exchange(content.runs, {}), (stays ? input_runs_ : loaded_runs_)[index]);
   } else {
     record_probe("engine.read_snapshot");
   }
+  if (is_verified) expect_source_checksum(expected_checksum);
   std::erase_if(content.blocks, [&](const LogBlock& block) {
-    return !have_overlap({&block.bounds, 1}, intervals);
+    return !is_verified && !have_overlap({&block.bounds, 1}, intervals);
   });
   read_content(plan, index,
-               {.content = std::move(content), .entry = entry, .digest_indices = digest_indices},
+               {.content = std::move(content),
+                .entry = entry,
+                .digest_index = digest_index,
+                .is_verified = is_verified},
                intervals, stays);
 }
 
-// In loaded_digests, the steps are followed by the content of the cuts less what it should be, by
-// the sum of LogEntry::cut_digests, and by the count of the snapshots with seeds that it omits.
-int ReplayTable::get_cut_error_index() const { return plan_.steps_size() * kSumsPerStep; }
-int ReplayTable::get_cut_digest_index() const { return get_cut_error_index() + kSumsPerStep; }
-
-// The finished tasks must have read exactly the input that the cut lacks. Unlike the digests of the
-// whole step, this holds even if another member is lost.
-void ReplayTable::report_expected_content(const LogEntry& cut) {
-  for (int offset = 0; offset < kSumsPerStep; ++offset) {
-    add_sum(*get_report().mutable_loaded_digests(), get_cut_error_index() + offset,
-            get_sum(*cut.cut_digests, offset) - get_sum(cut.input_digests, offset));
-  }
-}
-
-void ReplayTable::report_seeds(const LogEntry& snapshot, bool is_whole) {
-  get_report().set_has_seeds(true);
-  SumList& digests = *get_report().mutable_loaded_digests();
-  if (!snapshot.cut_digests || !is_whole || snapshot.header.attempt_id() != state_.attempt_id())
-    return add_sum(digests, get_cut_digest_index() + kSumsPerStep, 1);
-  for (int offset = 0; offset < kSumsPerStep; ++offset)
-    add_sum(digests, get_cut_digest_index() + offset, get_sum(*snapshot.cut_digests, offset));
-}
-
-// No round has verified the input that a cut has replaced, so its digests count instead.
-void ReplayTable::verify_open_input(wire::RoundSummary summary) const {
-  for (int index = get_cut_error_index(); index < get_cut_digest_index(); ++index) {
-    if (get_sum(input_digests_, index) == 0) continue;
-    record_probe("engine.digest_mismatch");
-    throw CorruptDataError(fmt::format(
-        "depth={}: the finished tasks of a member have not read its input", state_.depth()));
-  }
-  const bool has_cut_digests =
-      !state_.has_seeds() && get_sum(input_digests_, get_cut_digest_index() + kSumsPerStep) == 0;
-  for (int offset = 0; has_cut_digests && offset < kSumsPerStep; ++offset) {
-    for (SumList* digests : {summary.mutable_read_digests(), summary.mutable_expected_digests()})
-      add_sum(*digests, offset, get_sum(input_digests_, get_cut_digest_index() + offset));
-  }
-  verify_restored_input(state_, summary, has_original_input(), has_seeds_ && !has_cut_digests);
+void ReplayTable::expect_source_checksum(std::uint64_t checksum) {
+  get_report().set_source_checksum_error(get_report().source_checksum_error() - checksum);
 }
 
 void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
@@ -255,10 +223,18 @@ void ReplayTable::read_output(RoundPlan& plan, std::size_t index,
   EntryContent content = entry->content;
   std::erase_if(content.blocks,
                 [&](const LogBlock& block) { return contains_slot(sources, block.destination); });
+  const wire::EntryHeader& header = entry->header;
+  std::uint64_t expected_checksum = header.content_checksum();
+  // The blocks of a copy have no destinations, so it is read whole.
+  for (int slot = 0; !header.is_copy() && slot < header.destination_checksums_size(); ++slot) {
+    if (contains_slot(sources, slot)) expected_checksum -= header.destination_checksums(slot);
+  }
+  expect_source_checksum(expected_checksum);
   read_content(plan, index,
                {.content = std::move(content),
                 .entry = entry,
-                .digest_indices = {static_cast<int>(index) * kSumsPerStep}},
+                .digest_index = static_cast<int>(index) * kSumsPerStep,
+                .is_verified = true},
                list_missing_input(index), /*stays=*/false);
 }
 
@@ -321,6 +297,8 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
     phase_ = Phase::kFinished;
     return;
   }
+  verify_run_checksum("the sources of a replay, less their headers,", state_.step(),
+                      summary.source_checksum_error(), 0);
   if (phase_ == Phase::kResume) *state_.mutable_counters() = summary.total_counters();
   add_sums(*state_.mutable_counters(), summary.counters());
   state_.set_round(state_.round() + 1);
@@ -333,7 +311,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
       if (has_seeds_) record_probe("engine.resume_from_seeds");
-      verify_open_input(summary);
+      verify_restored_input(state_, summary, has_original_input(), has_seeds_);
       state_.set_has_seeds(has_seeds_);
       *state_.mutable_expected_digests() = summary.read_digests();
     }
@@ -349,6 +327,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
 }
 
 void ReplayTable::end_replayed_step(const wire::RoundSummary& summary) {
+  step_table_->verify_held_runs();
   const SumList output_digests =
       verify_step_input(step_table_->get_state(), summary.expected_digests(), summary);
   move_runs(step_table_->take_runs(), input_runs_[++step_index_]);

@@ -82,11 +82,8 @@ class ReplayTable final : public RoundTable {
   void read_sources(RoundPlan& plan, std::size_t index);
   void read_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
                      const EntryPointer& entry);
-  [[nodiscard]] int get_cut_error_index() const;
-  [[nodiscard]] int get_cut_digest_index() const;
-  void report_expected_content(const LogEntry& cut);
-  void report_seeds(const LogEntry& snapshot, bool is_whole);
-  void verify_open_input(wire::RoundSummary summary) const;
+  // The end of the round fails unless its verified sources sum to the expected checksums.
+  void expect_source_checksum(std::uint64_t checksum);
   void read_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
                    const EntryPointer& entry);
   // `stays` is true if this member owns `intervals`.

@@ -11,6 +11,7 @@
 #include "engine/balance/range_offers.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/protocol/run_checksum.h"
 #include "engine/protocol/search_history.h"
 #include "engine/round/step_interruption.h"
 
@@ -52,6 +53,7 @@ void MemberTable::reset_table(wire::SearchState state, PartitionPlan partition_p
   release_replaced_tables(earlier_tables);
   partition_plan_ = std::move(partition_plan);
   runs_ = std::move(runs);
+  input_checksum_ = sum_run_checksums(sum_run_digests(runs_));
   admitted_runs_.clear();
 }
 
@@ -187,7 +189,7 @@ RoundPlan MemberTable::plan_round() {
   update_units();
   plan.input = create_round_input();
   report_.Clear();
-  load_ = 0;
+  load_ = exchanged_checksum_ = 0;
   if (state_.suspension() == wire::SUSPENSION_BARRIER) return plan;
   RunTable runs = std::exchange(runs_, {});
   plan_entries(plan, runs);
@@ -444,8 +446,12 @@ void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole n
 }
 
 wire::EntryHeader MemberTable::create_entry_header(wire::EntryKind kind) const {
-  return neroli::create_entry_header(kind, state_, context_->invite.attempt_id(), slot_,
-                                     list_owned_intervals(*partition_plan_.input_map, slot_));
+  wire::EntryHeader header =
+      neroli::create_entry_header(kind, state_, context_->invite.attempt_id(), slot_,
+                                  list_owned_intervals(*partition_plan_.input_map, slot_));
+  if (kind == wire::ENTRY_KIND_SNAPSHOT && !is_search_ended(state_))
+    header.set_content_checksum(input_checksum_);
+  return header;
 }
 
 std::optional<LogEntry> MemberTable::create_snapshot() const {
@@ -473,10 +479,13 @@ void MemberTable::plan_entries(RoundPlan& plan, const RunTable& runs) const {
 }
 
 void MemberTable::add_run(RoutedRunTag /*tag*/, RunRole role, std::shared_ptr<StoredRun> run) {
+  exchanged_checksum_ += compute_run_checksum(role, run->get_digest());
   runs_[role].push_back(std::move(run));
 }
 
 void MemberTable::add_result(TaskResult& result) {
+  for (const auto& [destination, checksum] : result.routed_checksums)
+    exchanged_checksum_ -= checksum;
   for (const RunRole role : kRunRoles) {
     for (auto& run : result.local_runs[role]) runs_[role].push_back(std::move(run));
   }
@@ -548,13 +557,27 @@ void MemberTable::add_offers() {
   }
 }
 
+void MemberTable::verify_held_runs() {
+  input_checksum_ = sum_run_checksums(sum_run_digests(runs_));
+  verify_run_checksum(
+      "the runs that a member holds", state_.step(), input_checksum_,
+      sum_run_checksums(compute_output_digests(state_, report_)) + exchanged_checksum_);
+}
+
 void MemberTable::end_round(const wire::RoundSummary& summary) {
+  // A barrier keeps its input, and a step that exceeds a limit ends the search.
+  if (state_.suspension() != wire::SUSPENSION_BARRIER && !summary.exceeds_position_limit() &&
+      !summary.has_representation_error())
+    verify_held_runs();
   const TableIdentity earlier_tables = identify_tables();
   if (balancer_ && !state_.has_partial_results()) balancer_->add_summary(state_.depth(), summary);
   advance_state(state_, summary, partition_plan_.output_width, *context_);
   if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
   release_replaced_tables(earlier_tables);
-  if (!reads_input(state_.action())) runs_ = {};
+  if (!reads_input(state_.action())) {
+    runs_ = {};
+    input_checksum_ = 0;
+  }
   if (summary.written_digests_size() > 0) {
     expanded_record_count_ = get_sum(summary.counters(), kExpandedRecordCounter);
     state_.set_bytes_per_member(

@@ -24,6 +24,9 @@ class MemberTable final : public RoundTable {
   // Replaces everything but the scratch memory. `runs` are the input of the next round.
   void reset_table(wire::SearchState state, PartitionPlan partition_plan, RunTable runs);
   RunTable take_runs() { return std::exchange(runs_, {}); }
+  // Throws CorruptDataError unless the member holds exactly the runs that it has kept or received
+  // in this round. Precondition: the round has no further runs.
+  void verify_held_runs();
 
   [[nodiscard]] Slot get_slot() const override { return slot_; }
   [[nodiscard]] const wire::SearchState& get_state() const override { return state_; }
@@ -143,7 +146,8 @@ class MemberTable final : public RoundTable {
   Slot slot_;
   wire::SearchState state_;
   PartitionPlan partition_plan_;
-  RunTable runs_;  // Input of the next round.
+  RunTable runs_;                     // Input of the next round.
+  std::uint64_t input_checksum_ = 0;  // That of runs_ at the end of the last round.
   Lookahead lookahead_;
   std::optional<SealedLookahead> sealed_lookahead_;
   std::optional<StepResults> cached_results_;
@@ -156,6 +160,7 @@ class MemberTable final : public RoundTable {
   std::uint64_t expanded_record_count_ = 0;    // By all members, in the last round.
   // The rest describes the current round.
   std::uint64_t load_ = 0;
+  std::uint64_t exchanged_checksum_ = 0;  // Of the received runs, less that of the routed ones.
   std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.
   RunList admitted_runs_;
   wire::RoundSummary report_;

@@ -11,6 +11,7 @@
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/protocol/run_checksum.h"
 #include "engine/resources/run_kind.h"
 #include "engine/round/step_runner.h"
 #include "search/keys/key_array.h"
@@ -39,6 +40,7 @@ bool is_local(const OwnedRun& owned, const RoundInput& input) {
 
 void add_routed_run(const Run& run, RunRole role, Slot owner, TaskResult& result) {
   append_routed_run(run, role, owner, result.tag, result.routed_runs[owner]);
+  result.routed_checksums[owner] += compute_run_checksum(role, run.digest, result.tag);
   if (owner == kNoOwner) {
     add_digest(*result.summary.mutable_dropped_digests(), role, run.digest);
   } else if (role == kCandidateRole && result.tag == kNextRoundTag) {
@@ -371,6 +373,10 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
   const PartitionMap& map = *transfer.owners;
   SumList digests;
   visit_content(transfer.content, nullptr, [&](RunRole role, const Run& run) {
+    if (transfer.is_verified) {
+      result.summary.set_source_checksum_error(result.summary.source_checksum_error() +
+                                               compute_run_checksum(role, run.digest));
+    }
     // split_run also verifies the content, so that a replay can remove an entry that is wrong.
     std::vector<OwnedRun> parts =
         transfer.tag >= kFirstCopyTag
@@ -383,8 +389,8 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
       route_run(std::move(part), role, input, result);
     }
   });
-  for (const int index : transfer.digest_indices)
-    add_sums(*result.summary.mutable_loaded_digests(), digests, index);
+  if (transfer.digest_index)
+    add_sums(*result.summary.mutable_loaded_digests(), digests, *transfer.digest_index);
   result.transferred_runs.emplace_back(transfer.tag, std::exchange(result.local_runs, {}));
 }
 

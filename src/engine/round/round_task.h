@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -61,7 +62,8 @@ struct MigrationTask {
 struct TaskResult {
   RunTable local_runs;    // Input of the next round.
   RunList admitted_runs;  // Those of local_runs that a step has written in kPreviousRole.
-  std::map<Slot, std::string> routed_runs;  // By destination.
+  std::map<Slot, std::string> routed_runs;         // By destination.
+  std::map<Slot, std::uint64_t> routed_checksums;  // Theirs; see run_checksum.h.
   RunTable sent_runs;  // With keeps_sent_runs: those in the routed runs of a StepTask.
   // The output that did not fit in `routed runs`. The caller must run these tasks in the same
   // round.
@@ -112,8 +114,9 @@ struct Transfer {
   EntryPointer entry = nullptr;  // To be removed if it is unreadable.
   RoutedRunTag tag = kNextRoundTag;
   std::uint64_t representation_id = 0;
-  // The digests of the owned runs are added to loaded_digests, from each of these indices on.
-  std::vector<int> digest_indices = {};
+  // The digests of the owned runs are added to loaded_digests, from this index on.
+  std::optional<int> digest_index = std::nullopt;
+  bool is_verified = false;  // The checksums of all its runs are added to source_checksum_error.
 };
 
 // Removes each transfer that it has finished, from the back.

@@ -4,15 +4,9 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "engine/protocol/run_checksum.h"
 
 namespace neroli {
-namespace {
-
-void subtract_digest(SumList& digests, RunRole role, const KeyDigest& digest) {
-  add_digest(digests, role, KeyDigest() -= digest);
-}
-
-}  // namespace
 
 StepCut::StepCut(LogEntry snapshot, std::uint64_t key_interval)
     : header_(std::move(snapshot.header)),
@@ -36,10 +30,12 @@ void StepCut::add_results(const StepResults& results) {
         digest.count);
   completed_runs_.insert(completed_runs_.end(), runs.begin(), runs.end());
   const SumList& read_digests = results.summary.read_digests();
+  std::uint64_t checksum =
+      header_.content_checksum() + compute_run_checksum(kCandidateRole, digest) +
+      compute_run_checksum(kPrivateRole, get_digest(read_digests, kPreviousRole));
   for (const RunRole role : {kOlderRole, kPreviousRole, kCandidateRole})
-    add_digest(cut_digests_, role, get_digest(read_digests, role));
-  subtract_digest(cut_digests_, kCandidateRole, digest);
-  subtract_digest(cut_digests_, kPrivateRole, get_digest(read_digests, kPreviousRole));
+    checksum -= compute_run_checksum(role, get_digest(read_digests, role));
+  header_.set_content_checksum(checksum);
   for (const RunRole role : kStepInputRoles)
     read_key_count_ += get_digest(read_digests, role).count;
 }
@@ -57,8 +53,7 @@ std::optional<LogEntry> StepCut::take_snapshot(bool is_last) {
   const auto unfinished = std::make_shared<const IntervalSet>(unfinished_intervals_);
   const auto finished = std::make_shared<const IntervalSet>(
       subtract_intervals(decode_intervals(header_.covered()), unfinished_intervals_));
-  LogEntry snapshot{
-      .header = header_, .cut_digests = cut_digests_, .input_digests = input_digests_};
+  LogEntry snapshot{header_};
   EntryContent& content = snapshot.content;
   const auto add_part = [&](RunRole role, const std::shared_ptr<StoredRun>& run,
                             const std::shared_ptr<const IntervalSet>& intervals,

@@ -28,13 +28,12 @@ class StepCut {
   std::optional<LogEntry> take_snapshot(bool is_last = false);
 
  private:
+  // Its content_checksum matches the snapshot only if the tasks have read what the snapshot lacks.
   wire::EntryHeader header_;
   RunTable input_;  // Without the runs that only finished tasks need.
   IntervalSet unfinished_intervals_;
   IntervalSet separate_intervals_;
   RunList completed_runs_;
-  SumList cut_digests_;  // See LogEntry.
-  SumList input_digests_ = sum_run_digests(input_);
   std::uint64_t key_interval_;
   std::uint64_t read_key_count_ = 0;  // Since the last snapshot.
 };
