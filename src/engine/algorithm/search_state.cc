@@ -132,6 +132,8 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
       get_sum(summary.counters(), kCopiedCheckpointCounter) == report_count) {
     record_probe("engine.checkpoint_confirmed");
     state.set_checkpoint_step(state.pending_checkpoint_step());
+    if (get_sum(summary.counters(), kNodeCheckpointCounter) == report_count)
+      state.set_node_checkpoint_step(state.checkpoint_step());
     state.clear_pending_checkpoint_step();
   }
   state.set_saves_snapshot(summary.requests_snapshot());

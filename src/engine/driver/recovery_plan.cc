@@ -142,6 +142,11 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
                          const NodeResources& node, RecoveryPlan& plan) {
   wire::SearchState& state = *plan.join->mutable_state();
   state.clear_saves_snapshot();
+  const wire::SearchState& newest = find_newest_state(input);
+  // The state of a checkpoint precedes its confirmation.
+  if (newest.node_checkpoint_step() <= state.step())
+    state.set_node_checkpoint_step(
+        std::max(state.node_checkpoint_step(), newest.node_checkpoint_step()));
   bool is_due = input.draining_node_count > 0;
   if (!plan.is_handover) {
     // Its parts can all lack their copies, so it must not replace the confirmed one yet.
@@ -152,8 +157,7 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
     state.clear_pending_checkpoint_step();
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
     // A node that knows of a later checkpoint has declined the copies of this one.
-    is_due = replay.checkpoint_step != state.step() ||
-             find_newest_state(input).checkpoint_step() > state.step();
+    is_due = replay.checkpoint_step != state.step() || newest.checkpoint_step() > state.step();
   }
   if (!is_due || node.node_count == 1 || !is_checkpoint_useful(state, node.tuning)) return;
   // The resumed input of matrices can have seeds, so its snapshot would be whole: over twice the

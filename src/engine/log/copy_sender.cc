@@ -150,6 +150,20 @@ bool CopySender::has_copies(std::uint64_t step) const {
   return unconfirmed_keys_.empty() || std::get<0>(*unconfirmed_keys_.begin()) > step;
 }
 
+bool CopySender::is_stored_on_nodes(std::uint64_t step) const {
+  const auto is_node = [this](NodeId id) { return environment_.configuration->contains(id); };
+  const auto is_stored_on_node = [&](const EntryPointer& entry) {
+    const wire::EntryHeader& header = entry->header;
+    if (header.is_copy() || (header.is_checkpoint() ? header.step() != step : header.step() > step))
+      return true;
+    const auto holders = holders_.find(get_entry_key(header));
+    return holders != holders_.end() &&
+           std::ranges::any_of(holders->second.get_confirmed_ids(), is_node);
+  };
+  return !environment_.is_worker() ||
+         std::ranges::all_of(log_->list_protected_entries(), is_stored_on_node);
+}
+
 // An entry goes to a known holder if possible, which may still have it.
 std::vector<NodeId> CopySender::choose_holders(const wire::EntryHeader& header,
                                                const std::vector<NodeId>& active_ids,

@@ -381,6 +381,7 @@ bool SearchLog::release_space_for_spills() {
 bool SearchLog::read_state(const wire::SearchState& state) {
   state_.set_epoch(state.epoch());
   state_.set_step(state.step());
+  state_.set_node_checkpoint_step(state.node_checkpoint_step());
   const bool has_new_copy_count = state_.keeps_third_copy() != state.keeps_third_copy();
   state_.set_keeps_third_copy(state.keeps_third_copy());
   const bool had_solution = solution_step_.has_value();
@@ -458,13 +459,7 @@ void SearchLog::remove_obsolete_entries() {
   };
   Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
   std::uint64_t seed_step_count = 0;
-  // A node keeps this checkpoint beside later ones, whose copies would vanish with the workers.
-  std::uint64_t node_checkpoint_step = 0;
   for (const auto& [key, entry] : entries_) {
-    if (entry->header.is_checkpoint() && entry->header.state().copies_to_nodes() &&
-        entry->header.step() <= state_.checkpoint_step() && !environment_.is_worker() &&
-        is_in_history(entry->header, state_))
-      node_checkpoint_step = entry->header.step();
     if (entry->header.is_seed()) seed_step_count = 1;
     if (is_snapshot(*entry) && entry->content.is_written() && !entry->header.is_copy() &&
         is_in_history(entry->header, state_)) {
@@ -478,9 +473,11 @@ void SearchLog::remove_obsolete_entries() {
              step + seed_step_count < std::min(state_.checkpoint_step(), durable_age.second);
     if (!is_snapshot(entry))
       return step < state_.first_trace_step() && is_in_history(entry.header, state_);
-    if (is_protected(entry.header) ||
-        (entry.header.is_checkpoint() && step == node_checkpoint_step))
-      return false;
+    // A node keeps this checkpoint beside later ones, whose copies would vanish with the workers.
+    const bool is_node_checkpoint = entry.header.is_checkpoint() &&
+                                    step == state_.node_checkpoint_step() &&
+                                    !environment_.is_worker();
+    if (is_node_checkpoint || is_protected(entry.header)) return false;
     const bool is_replaced =
         entry.header.is_checkpoint() &&
         step < std::max(state_.checkpoint_step(), state_.pending_checkpoint_step());

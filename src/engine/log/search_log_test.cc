@@ -63,6 +63,38 @@ TEST(SearchLogTest, ShortDiskRemovesTheEntriesOfAnAbandonedHistory) {
   EXPECT_EQ(log->list_trace_entries(/*history_id=*/2, /*step=*/0).size(), 1);
 }
 
+// The node has no ranges, and so learns of the checkpoints only from their copies. That of step 20
+// is never confirmed, and that of step 30 only on workers.
+TEST(SearchLogTest, NodeKeepsTheLastCheckpointThatIsConfirmedOnNodes) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  const NodeResources node;
+  const auto log = std::make_shared<SearchLog>(simulator.get_environment(0), node,
+                                               std::string(64, 'a'), nullptr);
+  log->set_protection_handler([](const wire::EntryHeader&) {});
+  const auto receive_copy = [&](std::uint64_t step, std::uint64_t checkpoint_step,
+                                std::uint64_t node_checkpoint_step) {
+    wire::SearchState state;
+    state.add_step_spans();
+    state.set_step(step);
+    state.set_copies_to_nodes(true);
+    state.set_pending_checkpoint_step(step);
+    state.set_checkpoint_step(checkpoint_step);
+    state.set_node_checkpoint_step(node_checkpoint_step);
+    LogEntry copy{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state, 0, 0, IntervalSet(1))};
+    copy.header.set_is_checkpoint(true);
+    copy.header.set_is_copy(true);
+    log->finish_copy(std::move(copy));
+    std::set<std::uint64_t> steps;
+    for (const EntryPointer& entry : log->list_entries()) steps.insert(entry->header.step());
+    return steps;
+  };
+  using Steps = std::set<std::uint64_t>;
+  receive_copy(10, 0, 0);
+  EXPECT_EQ(receive_copy(20, 10, 10), (Steps{10, 20}));
+  EXPECT_EQ(receive_copy(40, 30, 10), (Steps{10, 40}));
+  EXPECT_EQ(receive_copy(50, 40, 40), (Steps{40, 50}));
+}
+
 TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
   constexpr std::size_t kRunCount = 64;
   TestRunStore store;

@@ -404,8 +404,11 @@ wire::RoundSummary AttemptMember::collect_node_report() {
           std::exchange(counters_.late_expansion_counts[driver_id_], 0));
   add_sum(counters, kFullLogCounter, log_.is_full() ? 1 : 0);
   add_sum(counters, kFreeDiskByteCounter, log_.get_free_bytes());
-  add_sum(counters, kCopiedCheckpointCounter,
-          job_->copy_sender->has_copies(table_->get_state().pending_checkpoint_step()) ? 1 : 0);
+  if (const std::uint64_t step = table_->get_state().pending_checkpoint_step();
+      step != 0 && job_->copy_sender->has_copies(step)) {
+    add_sum(counters, kCopiedCheckpointCounter, 1);
+    add_sum(counters, kNodeCheckpointCounter, job_->copy_sender->is_stored_on_nodes(step) ? 1 : 0);
+  }
   const DiskUsage disk = environment_.file_system->get_usage();
   report.add_disk_capacity_bytes(disk.capacity_bytes);
   report.add_disk_used_bytes(disk.used_bytes);

@@ -41,6 +41,7 @@ enum Counter : std::uint8_t {
   kSearchMicrosecondCounter,   // kElapsedMicrosecondCounter without the waits; see SearchTime.
   kWorkerFailureCounter,       // Attempts that a worker has ended.
   kMassLossCounter,            // Recoveries on fewer than half as many members.
+  kNodeCheckpointCounter,      // The part of kCopiedCheckpointCounter that a node stores.
 };
 
 // An absent element reads as zero.
