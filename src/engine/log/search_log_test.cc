@@ -199,7 +199,7 @@ TEST(SearchLogTest, NodeKeepsTheLastCheckpointThatWasCopiedToTheNodes) {
     for (std::uint64_t step = 1; step <= 4; ++step) {
       state.set_step(step);
       state.set_checkpoint_step(step);
-      state.set_copies_to_nodes(step <= 2);
+      state.set_node_checkpoint_step(std::min<std::uint64_t>(step, 2));
       LogEntry copy;
       copy.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
       copy.header.set_step(step);
