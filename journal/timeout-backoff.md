@@ -40,3 +40,9 @@ They are no test: they depend too much on the seed, and a tiny puzzle ends faste
 - The wait for a silent node applied only if over half of the search would be lost, so not to 49% of ten hours. It now also applies from 2 minutes.
 - `has_quorum` only keeps a driver from preferring repetition. **Open:** one that hears no majority and can restore nothing still starts at depth 0, after at most 15 s.
 - **Open:** any stopping node cancels that wait, although a stop has 60 s. A silent node during a rolling restart can thus cost a rollback. Neither affects a result.
+
+## The wait for missing nodes repeated a link check
+
+The wait for missing holders began only when a plan existed. After a partial cut, a wait of under a second thus cost a second invitation, whose link checks took
+10 s, because the first exclusions had expired. The wait now counts from the first invitation. Over seeds 1 to 10, the partial cut of 81 nodes takes 10 to 39 s (mean 18)
+instead of 12 to 51 s (mean 22). Two seeds still exceed the test's 25 s.

@@ -201,7 +201,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   bool must_park_search_ = false;  // The AdmissionQueue needs its memory.
   bool is_parked_ = false;
   bool must_save_search_ = false;  // This node stops, and has the only snapshot in its memory.
-  std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
+  std::optional<TimePoint> outage_start_time_;  // The first invitation since members last started.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.
   std::optional<TimePoint> memory_wait_start_time_;
   std::uint64_t known_epoch_ = 0;  // Of the last round.

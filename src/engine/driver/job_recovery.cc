@@ -128,6 +128,7 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
 
 void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituation& situation) {
   const TimePoint now = environment_.clock->get_time();
+  outage_start_time_.reset();
   if (situation.nodes[situation.driver_id].storage_fault) {
     node_.get_counters(request_.job_id)->storage_failures.first_decline_time =
         now - situation.storage_wait_time;
@@ -257,9 +258,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
 
 void JobDriver::resume_search(RecoveryPlan plan) {
   if (attempt_->omits_outputs && !plan.is_handover) return schedule_recovery({});
-  const TimePoint now = environment_.clock->get_time();
-  outage_start_time_ = outage_start_time_.value_or(now);
-  if (now - *outage_start_time_ < plan.max_delay) {
+  if (environment_.clock->get_time() - outage_start_time_.value() < plan.max_delay) {
     record_probe("engine.wait_for_holders");
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
   }

@@ -178,6 +178,8 @@ void JobDriver::invite_first_members() {
   update_memory_requirements();
   const auto send_invitation = bind_to_attempt([this] {
     attempt_->continue_on_share = nullptr;
+    // A link check can outlast the wait for missing nodes, and another one would repeat it.
+    outage_start_time_ = outage_start_time_.value_or(environment_.clock->get_time());
     attempt_->selector->invite_first_members(
         list_reachable_nodes(),
         share_.get_share() && !share_.is_share_empty() ? std::optional(select_machines())
