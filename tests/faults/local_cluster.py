@@ -167,14 +167,15 @@ class LocalCluster:
             deadline = get_time() + STOP_TIMEOUT_SECONDS
             while process.poll() is None and get_time() < deadline:
                 sleep(0.001)
+            if signal_number == signal.SIGTERM and process.returncode is None:
+                while process.poll() is None and get_time() < signal_time + HUNG_STOP_SECONDS:
+                    sleep(0.1)
+                role = "worker" if node_id in self.worker_ids else "node"
+                message = f"{role} {node_id} took {get_time() - signal_time:.0f} s to stop"
+                self.report_violation(Promise.LIVENESS, message)
             if signal_number == signal.SIGTERM and process.returncode != 0:
                 message = f"node {node_id} has returncode={process.returncode} after SIGTERM"
                 self.report_violation(Promise.NO_CRASH, message)
-                while process.poll() is None and get_time() < signal_time + HUNG_STOP_SECONDS:
-                    sleep(0.1)
-                if process.returncode is None:
-                    message = f"node {node_id} still runs after {HUNG_STOP_SECONDS=}"
-                    self.report_violation(Promise.NO_CRASH, message)
             process.kill()
             process.wait()
         if signal_number == signal.SIGTERM:

@@ -2,7 +2,7 @@
 """Runs the puzzles of rule_puzzles.py with every job option on unequal nodes and workers.
 
 Faults overlap with each other, with resizes and with deletions of running jobs. Exit status: 0 if
-the history keeps every promise, 1 otherwise.
+the history keeps every promise, 1 otherwise, 77 if the system refuses network namespaces.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import random
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,12 +22,12 @@ import puzzles
 from history import HistoryWriter, get_time, read_records
 from load import ENDED_STATES, Load, LoadOptions
 from local_cluster import LocalCluster, wait_until
-from network import get_node_host
+from network import NamespaceUnavailableError, get_node_host
 from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise, Violation
 from random_faults import RandomFaults
 from recording_client import Submission
-from run_faults import EVENTS
+from run_faults import EVENTS, SKIPPED_STATUS
 
 SPARE_HOST_COUNT = 24
 FAULT_WEIGHTS = {
@@ -154,13 +155,15 @@ class CombinedFaults:
         self._generator = generator
         self._seconds = seconds
         self._faults = RandomFaults(cluster, generator)
+        self._episode_count = 0
 
     def inject_episode(self) -> None:
-        """Ends with all nodes healthy."""
+        """Ends with all nodes healthy. The second episode is always a resize."""
         cluster, generator = self._cluster, self._generator
         self._sleep()
+        self._episode_count += 1
         draw = generator.random()
-        if draw < 0.08:
+        if draw < 0.08 or self._episode_count == 2:
             self._resize_cluster()
         elif draw < 0.14:
             kind = generator.choice(["kill", "terminate"])
@@ -238,7 +241,7 @@ def check_optional_results(history: checker.History) -> Iterator[Violation]:
                 yield Violation(Promise.EXACT_RESULT, message)
 
 
-def print_large_jobs(history: checker.History) -> None:
+def count_large_jobs(history: checker.History) -> collections.Counter[str]:
     counts: collections.Counter[str] = collections.Counter()
     for observations in history.observations.values():
         job = observations[-1].job
@@ -249,18 +252,19 @@ def print_large_jobs(history: checker.History) -> None:
         names = [job["state"], statistics.get("representation"), statistics.get("method")]
         names += [name for name in ("analyze", "hardest_start") if submission[name]]
         counts.update(filter(None, names))
-        counts["with recoveries"] += statistics.get("recoveries", 0) > 0
-    print(f"large jobs: {dict(sorted(counts.items()))}")
+        counts["recovered"] += statistics.get("recoveries", 0) > 0
+    return counts
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("puzzles", type=Path, nargs="+", help="TOML files with expected files")
     parser.add_argument("--seed", type=int, required=True)
-    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    parser.add_argument("--output", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--duration", type=float, default=180, help="seconds of faults")
     parser.add_argument("--fault-seconds", type=float, default=3, help="the longest interval")
+    parser.add_argument("--require", nargs="+", default=[], help="kinds of large jobs, as printed")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--large-jobs", type=int, default=2, help="count of concurrent large jobs")
@@ -307,14 +311,31 @@ def record_history(arguments: argparse.Namespace, history: HistoryWriter) -> Non
 
 def main() -> int:
     arguments = parse_arguments()
-    arguments.output.mkdir(parents=True)
+    keeps_output = arguments.output is not None
+    arguments.output = arguments.output or Path(tempfile.mkdtemp(prefix="neroli-combined-"))
+    arguments.output.mkdir(parents=True, exist_ok=not keeps_output)
     history_path = arguments.output / "history.jsonl"
-    record_history(arguments, HistoryWriter(history_path))
+    try:
+        record_history(arguments, HistoryWriter(history_path))
+    except NamespaceUnavailableError as error:
+        print(f"skipped: {error}")
+        shutil.rmtree(arguments.output)
+        return SKIPPED_STATUS
     history = checker.History(read_records([history_path]), Oracle(arguments.binary))
     violations = checker.find_violations(history)
     violations += [*check_bounds(history), *check_optional_results(history)]
-    print_large_jobs(history)
+    counts = count_large_jobs(history)
+    print(f"large jobs: {dict(sorted(counts.items()))}")
+    violations += [
+        Violation(Promise.LIVENESS, f"no large job has the required {kind=}")
+        for kind in arguments.require
+        if counts[kind] == 0
+    ]
     checker.print_report(history, violations)
+    if violations or keeps_output:
+        print(f"The history and the logs are in {arguments.output}")
+    else:
+        shutil.rmtree(arguments.output)
     return 1 if violations else 0
 
 

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 SKIPPED_STATUS = 77
-TIMEOUT_SECONDS = 170
+TIMEOUT_SECONDS = 840
 # The kernel ends all processes of the PID namespace when `sh` or this process ends.
 NAMESPACE_PREFIX = [
     *("setpriv", "--pdeathsig=KILL", "unshare", "--user", "--map-root-user", "--net"),
@@ -44,8 +44,8 @@ def evaluate_outcome(status, output, symptom, is_deterministic):
     """Returns the test's exit status and the reason for it."""
     if status == 1 and re.search(f"^VIOLATION: .*(?:{symptom})", output, re.MULTILINE):
         return 0, "failed as expected"
-    if not is_deterministic and status in (0, 2, None):
-        return SKIPPED_STATUS, f"skipped: the bug depends on timing, and did not show ({status=})"
+    if not is_deterministic and status == 0:
+        return SKIPPED_STATUS, "skipped: the bug depends on timing, and did not show"
     if status == 0:
         return 1, "fixed: remove it from docs/known-issues.md, and make this a regular test"
     return 1, f"unexpected outcome: {status=}, expected status=1 and {symptom=}"
