@@ -422,11 +422,11 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
   /v1/cluster/recover:
     post:
-      summary: End this node's wait for absent nodes
+      summary: End this node's wait for absent nodes or lost job stores
       description: >-
         If the node has not caught up, it tries for 30 s to do so from all nodes other than these.
-        Changes that only those nodes hold can be lost. `neroli cluster recover` sends this request
-        to every running node.
+        Changes that none of them holds are lost. `neroli cluster recover` and `bootstrap` send this
+        request to every running node.
       requestBody:
         required: true
         content:
@@ -1129,6 +1129,7 @@ components:
           type: array
           description: The IDs of fewer than half of the nodes.
           items: {type: integer}
+        bootstrap: {type: boolean, description: All job stores may be empty.}
     Revocation:
       type: object
       required: [token_digests]
@@ -1163,6 +1164,10 @@ components:
         file_epoch:
           type: integer
           description: The lower one of this node's `cluster.toml` and epoch marker. Only for an admin, in the phase `joint`.
+        has_empty_majority:
+          type: boolean
+          description: This node waits for `cluster recover` or `cluster bootstrap`. Only for an admin.
+        has_records: {type: boolean, description: This node's job store has a record. Only for an admin.}
         awaited_node_ids:
           type: array
           description: The absent nodes, while a running majority is not ready.

@@ -3,11 +3,14 @@
  *
  * Safety: the record is reported once a ready majority holds it, and every catch-up that starts
  * later gets it. Those nodes then hold it whenever they are ready, so no read misses it.
- * Liveness, with CHECK_RECOVERY: from every state, all nodes become ready by themselves, and so does
- * any undamaged majority that has not rebooted. After `cluster recover`, any majority does.
+ * Liveness, with CHECK_RECOVERY: all nodes become ready by themselves while only a minority has lost
+ * its stores, and so does any undamaged majority that has not rebooted. After `cluster recover` or
+ * `cluster bootstrap`, any majority does.
  *
  * A mark is in the memory of a process. The next process inherits it only if the host has a note
- * that matches the store's content.
+ * that matches the store's content. A store is established from its first mark until it is lost.
+ * Each node has its own copy of the new cluster's files, which permit a bootstrap until that node
+ * stores a job.
  *
  * Faults repeat without limit, but only a minority is faulty at a time. Any timeout may expire at
  * any time, so a node that is down, late or cut off is one that takes no step. One catch-up at a
@@ -17,21 +20,19 @@
  *   FIRST_START   All stores start empty. Otherwise all nodes start ready.
  *   RESTARTS      Any processes restart, even all, or their stores hang.
  *   REBOOTS       Any hosts reboot, even all, and lose their notes. So does an upgrade.
- *   WIPES         A node restarts with an empty store.
+ *   WIPES         A node restarts with an empty store, and with the files of the new cluster.
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
- *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node is live,
- *                 but it can miss any replica query, as it does while it loads its store.
- *   RESTORED_NODE_CRASHES  That node also crashes, and returns within the restart timeout.
+ *   ANY_WIPES     Any nodes restart with empty stores, even all.
  *   DROPS         A running node drops its corrupt record.
  *   OLD_DISKS     A node restarts on a volume that was rolled back.
  *   OLD_MAJORITY  Any nodes do, while one keeps the record.
  *   STALE_NOTE    Node 0 continues without its note, on another host or under an earlier release,
  *                 and later returns to the store that the note describes. It must have been ready:
  *                 a note that is left during the bootstrap is not always outranked.
- *   OPERATOR      `cluster recover` names any minority. That may lose the record only if no other
- *                 node holds it. The named nodes count as faulty until they catch up after the
- *                 command has expired.
+ *   OPERATOR      The operator names any minority, or no node. That may lose the record only if no
+ *                 other node holds it. The named nodes count as faulty until they catch up after
+ *                 the command has expired.
  *   GOSSIP        Records arrive by anti-entropy and in late offers.
  */
 
@@ -43,31 +44,24 @@
 #define INITIAL_NODES ALL_NODES
 #endif
 
-#ifdef RESTORED_STORE
-#define RESTORED_NODES 1
-#else
-#define RESTORED_NODES 0
-#endif
-
 /* The stores. */
-byte job_holders = RESTORED_NODES;
-byte boot_record_holders = INITIAL_NODES & ~RESTORED_NODES;
+byte job_holders;
+byte boot_record_holders = INITIAL_NODES;
+byte established_nodes = INITIAL_NODES;
 byte successor_record_holders; /* They know the store number that node 0 took without its note. */
-byte corrupt_store_nodes; /* They keep a damaged store beside the current one. */
 
 /* The hosts. A marked node has a note. */
-byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
+byte marked_nodes = INITIAL_NODES;
+byte permitted_nodes = ALL_NODES; /* Their files permit a bootstrap. */
 byte noted_job_holders; /* Their notes match only a store with the job. */
 mtype = { NO_STALE_NOTE, LEFT_NOTE, RETURNED_TO_NOTE };
 mtype stale_note_phase = NO_STALE_NOTE;
 bool has_stale_store_job;
 
 /* The processes. */
-byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
+byte ready_nodes = INITIAL_NODES;
 byte recovering_nodes; /* They do not wait for named_nodes. */
 byte named_nodes;
-bool is_restored_node_down;
-byte unaware_nodes; /* Their processes have started since the restored node crashed. */
 
 /* Ghost variables. */
 byte damaged_nodes; /* They have lost data, and have not caught up since. */
@@ -76,7 +70,7 @@ bool is_recovery_pending;
 byte once_marked_nodes = INITIAL_NODES;
 byte joined_nodes = INITIAL_NODES; /* They have been ready with their current store. */
 bool is_offered;
-bool is_reported = RESTORED_NODES != 0;
+bool is_reported;
 
 typedef CatchUp {
   byte owner; /* A set of one node; empty if no catch-up is in progress. */
@@ -86,6 +80,7 @@ typedef CatchUp {
   bool has_unnamed_nodes; /* No node that it requires has failed to answer. */
   byte marked_count;
   byte ready_count;
+  byte established_count;
   bool has_job;
   bool has_boot_record;
   bool has_successor_record;
@@ -99,7 +94,7 @@ CatchUp catch_ups[2];
 /* The operands of the current step; 0 between steps. */
 byte node;
 byte node_set;
-hidden byte peer, round, may_start_alone;
+hidden byte peer, round;
 
 #define IS_EMPTY(nodes) (((job_holders | boot_record_holders) & (nodes)) == 0)
 
@@ -113,6 +108,7 @@ inline end_catch_up(catch_up) {
   catch_up.source_count = 0;
   catch_up.marked_count = 0;
   catch_up.ready_count = 0;
+  catch_up.established_count = 0;
   catch_up.has_job = false;
   catch_up.has_boot_record = false;
   catch_up.must_get_job = false
@@ -155,6 +151,8 @@ inline answer_second_replica_query(catch_up, source) {
   REMOVE(catch_up.pending_sources, BIT(source));
   catch_up.source_count++;
   catch_up.marked_count = catch_up.marked_count + HAS(marked_nodes, source);
+  catch_up.established_count =
+      MIN(catch_up.established_count + HAS(established_nodes, source), HALF);
   catch_up.ready_count = MIN(catch_up.ready_count + HAS(ready_nodes, source), HALF)
 }
 
@@ -169,12 +167,23 @@ inline answer_second_replica_query(catch_up, source) {
 #define HAS_READY_QUORUM(catch_up) (catch_up.ready_count >= HALF)
 #endif
 
+#if defined(OMIT_ESTABLISHED_STORES)
+#define MIN_ESTABLISHED_COUNT 0
+#elif defined(OMIT_ONE_ESTABLISHED_STORE)
+#define MIN_ESTABLISHED_COUNT (HALF - 1)
+#else
+#define MIN_ESTABLISHED_COUNT HALF
+#endif
+
+#define IS_RECOVERING(catch_up) \
+  (catch_up.has_unnamed_nodes && (catch_up.pending_sources & ~named_nodes) == 0)
+
 #ifdef OMIT_ALL_NODES_QUORUM
 #define HAS_ALL_NODES(catch_up) false
 #else
 #define HAS_ALL_NODES(catch_up) \
-  (catch_up.source_count + 1 == REPLICA_COUNT || \
-   (catch_up.has_unnamed_nodes && (catch_up.pending_sources & ~named_nodes) == 0))
+  (catch_up.source_count + 1 == REPLICA_COUNT && \
+   catch_up.established_count + ((established_nodes & catch_up.owner) != 0) >= MIN_ESTABLISHED_COUNT)
 #endif
 
 #if defined(OMIT_MARKS) /* Any majority counts after the timeout. */
@@ -193,25 +202,7 @@ inline answer_second_replica_query(catch_up, source) {
 #define BOOTSTRAP_COUNT MAJORITY
 #endif
 
-#ifdef OMIT_CORRUPT_STORE_IN_BOOTSTRAP
-#define MAY_BOOTSTRAP(catch_up) true
-#else
-#define MAY_BOOTSTRAP(catch_up) !(corrupt_store_nodes & catch_up.owner)
-#endif
-
-#ifdef OMIT_CORRUPT_STORE_IN_ALL_NODES
-#define HAS_LOST_ALL_STORES(catch_up) false
-#else
-#define HAS_LOST_ALL_STORES(catch_up) \
-  ((corrupt_store_nodes & ~job_holders & catch_up.owner) && MARKED_COUNT(catch_up) == 0)
-#endif
-
-/* Any node can be the querier. An unaware one awaits every node in a replica query with boot records. */
-#ifdef OMIT_INITIAL_DEADLINE
-#define HAS_INITIAL_DEADLINE(catch_up) false
-#else
-#define HAS_INITIAL_DEADLINE(catch_up) catch_up.offers_boot_record
-#endif
+#define MAY_BOOTSTRAP(catch_up) ((permitted_nodes & catch_up.owner) || IS_RECOVERING(catch_up))
 
 /* A node that takes a new boot ID between the two rounds is no source. */
 inline drop_source(source) {
@@ -227,7 +218,6 @@ inline forget_stale_note() {
 }
 
 inline finish_catch_up(catch_up) {
-  may_start_alone = true;
   WHEN(catch_up.has_successor_record && stale_note_phase != NO_STALE_NOTE,
        ADD(successor_record_holders, catch_up.owner));
   /* An owner that finds its boot record outranked clears its mark and takes a new boot ID. */
@@ -236,22 +226,17 @@ inline finish_catch_up(catch_up) {
        drop_source(1); catch_up.offers_boot_record = false);
   WHEN(catch_up.has_job, ADD(job_holders, catch_up.owner));
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
-#if defined(RESTORED_STORE) && !defined(OMIT_WAIT_FOR_LIVE_NODES)
-  /* To stores without a job, a live node that has not shown a store without one is not absent. */
-  WHEN(!(job_holders & catch_up.owner) && (!unaware_nodes || HAS_INITIAL_DEADLINE(catch_up)),
-       may_start_alone = false);
-#endif
   if
   :: catch_up.offers_boot_record &&
-     (HAS_READY_QUORUM(catch_up) || (HAS_ALL_NODES(catch_up) && !HAS_LOST_ALL_STORES(catch_up)) ||
-      (may_start_alone && HAS_MARKED_QUORUM(catch_up))) ->
+     (HAS_READY_QUORUM(catch_up) || HAS_ALL_NODES(catch_up) || HAS_MARKED_QUORUM(catch_up) ||
+      IS_RECOVERING(catch_up)) ->
      assert(!catch_up.must_get_job || (job_holders & catch_up.owner));
      WHEN(IS_STALE(catch_up.owner), forget_stale_note());
      ADD(marked_nodes, catch_up.owner);
      ADD(ready_nodes, catch_up.owner)
   :: else ->
      if /* Bootstrap. */
-     :: may_start_alone && catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
+     :: catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
         IS_EMPTY(catch_up.owner) && MAY_BOOTSTRAP(catch_up) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,
@@ -263,6 +248,7 @@ inline finish_catch_up(catch_up) {
      :: else
      fi
   fi;
+  ADD(established_nodes, marked_nodes);
   end_catch_up(catch_up)
 }
 
@@ -285,7 +271,6 @@ inline restart_node() {
 #ifndef OMIT_RECOVERY_EXPIRY
   REMOVE(recovering_nodes, BIT(node));
 #endif
-  WHEN(is_restored_node_down, ADD(unaware_nodes, BIT(node) & ~RESTORED_NODES));
   renew_boot_id();
   WHEN(INTERLEAVED.owner == BIT(node), end_catch_up(INTERLEAVED))
 }
@@ -294,6 +279,7 @@ inline erase_store() {
   REMOVE(job_holders, BIT(node));
   REMOVE(boot_record_holders, BIT(node));
   REMOVE(successor_record_holders, BIT(node));
+  REMOVE(established_nodes, BIT(node));
   REMOVE(marked_nodes, BIT(node))
 }
 
@@ -326,8 +312,13 @@ inline set_store_aside() {
   restart_node();
   lose_job();
   erase_store();
-  ADD(corrupt_store_nodes, BIT(node));
   ADD(damaged_nodes, BIT(node))
+}
+
+/* A salvage loses the flag, so a store with records counts as established. */
+inline salvage_job(nodes) {
+  ADD(job_holders, nodes);
+  ADD(established_nodes, nodes)
 }
 
 inline drop_corrupt_record() {
@@ -351,13 +342,17 @@ inline drop_corrupt_record() {
 
 /* Once a majority has bootstrapped the cluster, the other nodes count as lost disks. */
 #define UNDAMAGED_NODES \
-  (~(damaged_nodes | rebooted_nodes) & \
-   (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
+  (~damaged_nodes & (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
+#ifdef OLD_MAJORITY /* Old stores stay established. */
+#define MIN_UNDAMAGED_COUNT 0
+#else
+#define MIN_UNDAMAGED_COUNT HALF
+#endif
 #define MUST_RECOVER \
-  (node_set == ALL_NODES || \
+  ((node_set == ALL_NODES && SIZE(UNDAMAGED_NODES) >= MIN_UNDAMAGED_COUNT) || \
    (is_recovery_pending && node_set == (ALL_NODES & ~named_nodes) && \
     (node_set & ~ready_nodes & ~recovering_nodes) == 0) || \
-   (!RESTORED_NODES && SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY))
+   SIZE(node_set & UNDAMAGED_NODES & ~rebooted_nodes) >= MAJORITY)
 
 /* The faults end, and the nodes outside node_set never return. Bootstrap takes the most rounds. */
 inline check_recovery() {
@@ -424,27 +419,24 @@ active proctype Cluster() {
 #ifdef OMIT_CATCH_UP_BEFORE_NOTE /* A node notes whatever it finds at its start. */
       :: ADD(marked_nodes, BIT(node))
 #endif
-#ifdef RESTORED_NODE_CRASHES
-      :: d_step { node == 0 -> restart_node(); is_restored_node_down = true }
-      :: d_step { node == 0 -> is_restored_node_down = false; unaware_nodes = 0 }
-#endif
 #ifdef OMIT_KEEPING_HUNG_STORES
       :: d_step { restart_node(); erase_store() }
 #endif
 #ifdef WIPES
-      :: d_step {
-           MAY_FAIL -> restart_node(); lose_job(); erase_store(); REMOVE(corrupt_store_nodes, BIT(node))
-         }
+      :: d_step { MAY_FAIL -> restart_node(); lose_job(); erase_store(); ADD(permitted_nodes, BIT(node)) }
+#endif
+#ifdef ANY_WIPES
+      :: d_step { !is_recovery_pending -> restart_node(); lose_job(); erase_store() }
 #endif
 #ifdef SALVAGES
       :: d_step { MAY_FAIL -> set_store_aside() }
-      :: d_step { MAY_FAIL && HAS(job_holders, node) -> set_store_aside(); ADD(job_holders, BIT(node)) }
+      :: d_step { MAY_FAIL && HAS(job_holders, node) -> set_store_aside(); salvage_job(BIT(node)) }
 #endif
 #ifdef TOTAL_DAMAGE
       :: node == 0 && is_reported ->
          select(node_set : 0 .. ALL_NODES);
          node_set = node_set & job_holders;
-         d_step { for (node : 0 .. REPLICA_COUNT - 1) { set_store_aside() }; job_holders = node_set };
+         d_step { for (node : 0 .. REPLICA_COUNT - 1) { set_store_aside() }; salvage_job(node_set) };
          /* A running node keeps its boot records in memory. */
          select(boot_record_holders : 0 .. ALL_NODES)
 #endif
@@ -471,7 +463,7 @@ active proctype Cluster() {
 #endif
 #ifdef OPERATOR
       :: node == 0 && !INTERLEAVED.owner && !is_recovery_pending ->
-         select(node_set : 1 .. ALL_NODES - 1);
+         select(node_set : 1 .. ALL_NODES);
          WHEN(SIZE(node_set) >= MAJORITY, d_step { run_recover_command() })
       :: d_step { node == 0 && !INTERLEAVED.owner -> expire_recover_command() }
 #endif
@@ -484,6 +476,9 @@ active proctype Cluster() {
       d_step {
         ADD(once_marked_nodes, marked_nodes);
         ADD(joined_nodes, ready_nodes);
+#ifndef OMIT_END_OF_PERMISSION
+        REMOVE(permitted_nodes, job_holders);
+#endif
         REMOVE(damaged_nodes, ready_nodes);
         REMOVE(rebooted_nodes, ready_nodes);
         REMOVE(recovering_nodes, ready_nodes);
@@ -494,7 +489,7 @@ active proctype Cluster() {
         noted_job_holders = job_holders & marked_nodes;
 #endif
         is_reported = is_reported || SIZE(job_holders & ready_nodes) >= MAJORITY;
-#ifndef TOTAL_DAMAGE
+#if !defined(TOTAL_DAMAGE) && !defined(ANY_WIPES)
         assert(!is_reported || job_holders);
 #endif
         node = 0;

@@ -21,6 +21,8 @@ constexpr std::chrono::seconds kProbeTimeout{3};
 constexpr std::chrono::seconds kHealthTimeout{120};
 // Longer than the start of a majority without the other nodes.
 constexpr std::chrono::seconds kHealthWarningDelay{12};
+// A node that may not bootstrap can see an empty majority just before the others do that.
+constexpr std::chrono::seconds kEmptyMajorityTimeout{3};
 
 NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token, NodeId node_id) {
   NodeStatus status;
@@ -46,11 +48,16 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
       return status;
     }
     status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
+    status.has_empty_majority = body.value("has_empty_majority", false);
+    status.has_records = body.value("has_records", false);
     if (status.state == NodeState::kUnhealthy) {
       status.detail = "catching up, or without a majority" +
-                      format_awaited_nodes(body.value("awaited_node_ids", std::vector<NodeId>{}));
+                      format_start_advice(body.value("awaited_node_ids", std::vector<NodeId>{}),
+                                          status.has_empty_majority);
     }
     status.epoch = body.value("epoch", std::uint32_t{0});
+    for (const client::Json& node : body.value("nodes", client::Json::array()))
+      status.configured_ids.push_back(node.at("id"));
     if (body.contains("file_epoch")) status.file_epoch = body.at("file_epoch").get<std::uint32_t>();
     status.version = body.value("version", "");
     // Release 0.1.0 has version 1 and does not report it.
@@ -126,6 +133,7 @@ bool has_quorum(const ClusterConfig& config, std::span<const NodeStatus> statuse
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start_time = Clock::now();
+  Clock::time_point operator_deadline = start_time + kEmptyMajorityTimeout;
   bool has_warned = false;
   for (std::chrono::milliseconds delay{5};; delay = std::min(2 * delay, decltype(delay){100})) {
     const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
@@ -137,6 +145,12 @@ void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_id
       detail = fmt::format("node {}: {}", node_ids[index], statuses[index].detail);
     }
     if (pending_ids.empty()) break;
+    const auto blocked = std::ranges::find_if(statuses, &NodeStatus::has_empty_majority);
+    if (blocked == statuses.end()) operator_deadline = Clock::now() + kEmptyMajorityTimeout;
+    if (blocked != statuses.end() && Clock::now() > operator_deadline) {
+      throw client::UnavailableError(fmt::format(
+          "node {} waits{}", blocked->id, format_start_advice({}, /*has_empty_majority=*/true)));
+    }
     if (Clock::now() > start_time + kHealthTimeout) {
       throw client::UnavailableError(fmt::format("nodes {} are not healthy after {} s ({})",
                                                  fmt::join(pending_ids, ", "),
@@ -183,8 +197,7 @@ std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
   return running_ids;
 }
 
-bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority) {
-  const std::vector<NodeStatus> statuses = probe_all_nodes(config);
+bool has_incompatible_node(std::span<const NodeStatus> statuses, bool ignores_minority) {
   if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
       status != statuses.end()) {
     throw InputError(fmt::format("node {}: {}; {}", status->id, status->detail, kResizeAdvice));
@@ -197,7 +210,8 @@ bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority) {
 }
 
 void require_compatible_nodes(const ClusterConfig& config, bool ignores_minority) {
-  if (has_incompatible_node(config, ignores_minority)) throw InputError(kIncompatibleNodesMessage);
+  if (has_incompatible_node(probe_all_nodes(config), ignores_minority))
+    throw InputError(kIncompatibleNodesMessage);
 }
 
 }  // namespace neroli::cli

@@ -30,7 +30,10 @@ struct NodeStatus {
   bool has_refused_connection = false;   // No process listens at its address.
   bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
+  bool has_empty_majority = false;       // It waits for `cluster recover` or `cluster bootstrap`.
+  bool has_records = false;
   std::optional<NodeId> coordinator_id;
+  std::vector<NodeId> configured_ids;  // The nodes of its epoch.
   std::map<NodeId, std::string> worker_addresses;
   std::uint32_t epoch = 0;
   std::optional<std::uint32_t> file_epoch;  // Of its files. Only in the phase `joint`.
@@ -48,7 +51,8 @@ std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
 // Returns true if the nodes of `statuses` that are in `state` or a better one are a quorum.
 bool has_quorum(const ClusterConfig& config, std::span<const NodeStatus> statuses, NodeState state);
 
-// Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s.
+// Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s, or
+// once a node has waited for the operator for 3 s.
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids);
 
 // Names the absent nodes if a majority runs, but none of it is healthy.
@@ -61,10 +65,11 @@ void warn_of_other_configuration(const ClusterConfig& config, std::span<const No
 std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
                                        std::span<const NodeId> node_ids);
 
+// `statuses` are those of all nodes.
 // Returns true if a running node cannot connect to the nodes that this program would start.
 // Throws InputError if the cause is a changed cluster ID, which no restart corrects.
 // With `ignores_minority`, it returns false if a majority of the nodes runs and is compatible.
-bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority);
+bool has_incompatible_node(std::span<const NodeStatus> statuses, bool ignores_minority);
 
 inline constexpr const char* kIncompatibleNodesMessage =
     "running nodes use another wire protocol version than this program: upgrade them all with "

@@ -335,7 +335,6 @@ class ReplicatedJobService final : public JobService {
   }
 
   void handle_view_update() {
-    record_server_.handle_view_update();
     resizer_.handle_view_update();
     catch_up_.update_attempt();
     anti_entropy_.handle_view_update();

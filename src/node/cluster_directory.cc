@@ -150,22 +150,20 @@ std::string set_data_directories(const std::string& config_text,
   throw InputError(fmt::format("cannot set `data_dir` in {}: {}", kClusterConfigFileName, cause));
 }
 
-std::string set_bootstrap_permission(const std::string& config_text, bool may_bootstrap) {
+std::string add_bootstrap_prohibition(const std::string& config_text) {
   std::vector<std::string> lines = split_config_lines(config_text);
   const toml::table root = parse_config_text(config_text);
   if (const toml::node* const value = root.get("may_bootstrap"))
     lines.erase(lines.begin() + value->source().begin.line - 1);
-  if (!may_bootstrap) {
-    const auto is_table_header = [](const std::string& line) { return line.starts_with('['); };
-    auto position = std::ranges::find_if(lines, is_table_header);
-    while (position != lines.begin() &&
-           std::prev(position)->find_first_not_of("\r") == std::string::npos)
-      --position;
-    lines.insert(position,
-                 std::string(kNoBootstrapLine) + (lines.front().ends_with('\r') ? "\r" : ""));
-  }
+  const auto is_table_header = [](const std::string& line) { return line.starts_with('['); };
+  auto position = std::ranges::find_if(lines, is_table_header);
+  while (position != lines.begin() &&
+         std::prev(position)->find_first_not_of("\r") == std::string::npos)
+    --position;
+  lines.insert(position,
+               std::string(kNoBootstrapLine) + (lines.front().ends_with('\r') ? "\r" : ""));
   std::string new_text = fmt::format("{}\n", fmt::join(lines, "\n"));
-  if (parse_config_text(new_text)["may_bootstrap"].value_or(true) != may_bootstrap)
+  if (parse_config_text(new_text)["may_bootstrap"].value_or(true))
     throw InputError(fmt::format("cannot set `may_bootstrap` in {}", kClusterConfigFileName));
   return new_text;
 }

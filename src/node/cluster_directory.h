@@ -27,9 +27,9 @@ std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>&
 std::string set_data_directories(const std::string& config_text,
                                  const std::map<NodeId, std::filesystem::path>& directories);
 
-// Returns `config_text` with the line `may_bootstrap = false`, or without that key. All other lines
-// stay. Throws InputError if the text does not parse.
-std::string set_bootstrap_permission(const std::string& config_text, bool may_bootstrap);
+// Returns `config_text` with the line `may_bootstrap = false`. All other lines stay. Throws
+// InputError if the text does not parse.
+std::string add_bootstrap_prohibition(const std::string& config_text);
 
 // Returns a cluster.toml with the epoch and the nodes of `config`, and the paths of `config_text`.
 // It never permits a bootstrap. Throws InputError if the text does not parse.

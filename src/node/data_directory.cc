@@ -56,11 +56,22 @@ bool hold_lock(std::optional<FileDescriptor>& lock, const std::filesystem::path&
 
 }  // namespace
 
+std::string format_directory_identity(std::uint64_t cluster_id, std::optional<NodeId> node_id) {
+  return fmt::format("cluster {:016x} {}", cluster_id,
+                     node_id ? fmt::format("node {}", *node_id) : "worker");
+}
+
+void write_removal_marker(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                          NodeId node_id) {
+  if (std::ranges::count(list_identity_paths(directory),
+                         format_directory_identity(cluster_id, node_id), read_identity) > 0) {
+    write_file_durably(directory / kRemovalMarkerName, "", 0644);
+  }
+}
+
 DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
                              std::optional<NodeId> node_id)
-    : path_(std::move(path)),
-      expected_identity_(fmt::format("cluster {:016x} {}", cluster_id,
-                                     node_id ? fmt::format("node {}", *node_id) : "worker")) {
+    : path_(std::move(path)), expected_identity_(format_directory_identity(cluster_id, node_id)) {
   create_private_directory(path_);
   if (node_id && has_file(path_ / kRemovalMarkerName)) {
     throw InputError(fmt::format(

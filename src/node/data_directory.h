@@ -14,6 +14,13 @@ namespace neroli {
 // of that, and beside empty nodes with a stale cluster.toml would look like a restored one.
 inline constexpr const char* kRemovalMarkerName = "removed";
 
+// Returns the content of the files `identity` and `identity.copy`. A worker has no `node_id`.
+std::string format_directory_identity(std::uint64_t cluster_id, std::optional<NodeId> node_id);
+
+// Does nothing unless `directory` has the identity of that node. Throws StorageError.
+void write_removal_marker(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                          NodeId node_id);
+
 // Holds the lock on a node's data directory, which is bound to one cluster and node ID at its first
 // use. Otherwise one disk could count as two members of a majority.
 class DataDirectory {

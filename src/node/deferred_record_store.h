@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -12,9 +13,14 @@ namespace neroli {
 // these methods. They throw StorageError until set_store has run.
 class DeferredRecordStore final : public RecordStore {
  public:
-  void set_store(std::unique_ptr<RecordStore> store) { store_ = std::move(store); }
+  // `on_first_record` runs once, before the first record is written or scanned. It may be null.
+  void set_store(std::unique_ptr<RecordStore> store, std::function<void()> on_first_record) {
+    store_ = std::move(store);
+    on_first_record_ = std::move(on_first_record);
+  }
 
   void write_records(const std::vector<StoredRecord>& records) override {
+    report_record();
     get_store().write_records(records);
   }
   std::optional<StoredRecord> read_record(const JobId& id) override {
@@ -24,7 +30,10 @@ class DeferredRecordStore final : public RecordStore {
     return get_store().find_complete_record(puzzle_hash);
   }
   void scan_records(const std::function<void(StoredRecord)>& on_record) override {
-    get_store().scan_records(on_record);
+    get_store().scan_records([&](StoredRecord record) {
+      report_record();
+      on_record(std::move(record));
+    });
   }
   void erase_record(const JobId& id) override { get_store().erase_record(id); }
   void erase_free_space() override { get_store().erase_free_space(); }
@@ -48,7 +57,12 @@ class DeferredRecordStore final : public RecordStore {
     return *store_;
   }
 
+  void report_record() {
+    if (on_first_record_) std::exchange(on_first_record_, nullptr)();
+  }
+
   std::unique_ptr<RecordStore> store_;
+  std::function<void()> on_first_record_;
 };
 
 }  // namespace neroli

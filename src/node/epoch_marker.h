@@ -7,10 +7,14 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 
 namespace neroli {
 
 std::string format_epoch_marker_name(std::uint64_t cluster_id, std::uint32_t epoch);
+
+// Returns 0 unless `name` is that of a marker of the cluster.
+std::uint32_t parse_marker_epoch(std::string_view name, std::uint64_t cluster_id);
 
 // Returns the highest epoch of the cluster's markers in `directory`. Returns 0 if there is none, or
 // `directory` cannot be listed.

@@ -13,9 +13,9 @@
 #include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/search_service.h"
-#include "jobs/job_record.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
+#include "node/bootstrap_permission.h"
 #include "node/descriptor_budget.h"
 #include "node/epoch_marker.h"
 #include "node/process.h"
@@ -28,8 +28,8 @@ namespace {
 
 // With less memory per worker, the allocator's overhead of about 10 MiB per thread does not fit.
 constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
-// A node whose store takes longer to open starts its protocols meanwhile: empty nodes would take a
-// silent one for absent, and found a cluster. One whose store fails at once never joins.
+// A node whose store takes longer to open starts its protocols meanwhile, so that the others do not
+// report it as absent. One whose store fails at once never joins.
 constexpr Duration kMaxBlockingOpenDuration = std::chrono::milliseconds(500);
 constexpr std::chrono::seconds kMaxFinalOperationDuration{4};
 // Other programs can change the free space while the node writes nothing.
@@ -88,14 +88,6 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   return options;
 }
 
-// Exists on a host on which a node of this cluster has stopped after a resize, whatever happens to
-// its files. The secret distinguishes clusters whose cluster.toml has no nonce.
-StoreNote create_resize_note(const ClusterConfig& config) {
-  return {fmt::format("{:016x}:resized:{:016x}", config.cluster_id,
-                      compute_record_digest(read_peer_secret(config))),
-          "/"};
-}
-
 std::uint32_t read_min_ready_epoch(const NodeOptions& options) {
   if (options.config_file.empty() || options.worker_address) return 0;
   const ClusterConfig& config = options.config;
@@ -133,14 +125,12 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   }
   environment_.boot_id = random_generator_() | 1U;
   environment_.configuration = create_configuration(options_.config);
-  environment_.may_bootstrap = options_.config.may_bootstrap;
-  if (environment_.may_bootstrap && options_.config.epoch == 0 && !options_.is_temporary &&
-      !create_resize_note(options_.config).read_bytes().empty()) {
-    spdlog::warn(
-        "cluster.toml predates a resize that this host has seen, so it implies `may_bootstrap = "
-        "false`; use the current file, or create a new cluster with `neroli cluster init`");
-    environment_.may_bootstrap = false;
-  }
+  // Without a file, the caller has just created the cluster.
+  const bool has_files = !options_.config_file.empty() && !options_.is_temporary;
+  if (has_files && !options_.worker_address)
+    config_directory_ = absolute(options_.config_file).parent_path();
+  environment_.may_bootstrap =
+      config_directory_.empty() || permits_bootstrap(config_directory_, options_.config);
   environment_.min_ready_epoch = read_min_ready_epoch(options_);
   environment_.on_removal = [this] {
     is_removed_ = true;
@@ -189,13 +179,6 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
 Node::~Node() {
   shutdown_source_.request_stop();
   const std::jthread disk_watchdog = exit_if_disk_hangs(*file_system_);
-  if (is_removed_ || environment_.configuration->get_epoch() > 0) {
-    try {
-      create_resize_note(options_.config).write_bytes("resized");
-    } catch (const std::runtime_error& error) {
-      spdlog::warn("cannot record the resize in the kernel keyring: {}", error.what());
-    }
-  }
   for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
     executor->stop_threads();
   }
@@ -209,9 +192,15 @@ void Node::open_record_store() {
       note.emplace(fmt::format("{:016x}:{}", options_.config.cluster_id, options_.node_id),
                    options_.data_directory);
     }
-    record_store_.set_store(open_sqlite_record_store(
-        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
-        std::move(note)));
+    record_store_.set_store(
+        open_sqlite_record_store(
+            data_directory_.get_record_store_path(),
+            [this] { data_directory_.restore_directory(); }, std::move(note)),
+        [this] {
+          if (config_directory_.empty()) return;
+          if (const auto failure = record_cluster_use(config_directory_, options_.config))
+            spdlog::warn("{}", *failure);
+        });
   });
   store_open_result_ = task->get_future();
   record_executor_.submit_work([task] { (*task)(); }, nullptr);

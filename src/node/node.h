@@ -64,6 +64,8 @@ class Node {
 
   boost::asio::io_context& io_context_;
   NodeOptions options_;
+  // That of cluster.toml. Empty on a worker, and in a cluster that has no lasting files.
+  std::filesystem::path config_directory_;
   DataDirectory data_directory_;
   std::mt19937_64 random_generator_;
   std::stop_source shutdown_source_;

@@ -223,7 +223,8 @@ void NodeServer::run_in_foreground() {
   parts_->io_context.run();
   if (node.is_removed()) {
     try {
-      write_file_durably(node.get_options().data_directory / kRemovalMarkerName, "", 0644);
+      const NodeOptions& options = node.get_options();
+      write_removal_marker(options.data_directory, options.config.cluster_id, options.node_id);
     } catch (const StorageError& error) {
       spdlog::warn("{}", error.what());
     }

@@ -191,7 +191,10 @@ HttpResponse create_health_response(const Node& node, const HttpServer& http_ser
   const char* const fault = find_health_fault(node, http_server);
   if (fault == nullptr) return create_json_response(200, {{"status", "ok"}});
   const ClusterStatus status = node.get_job_service().get_cluster_status();
-  return ApiError(ErrorCode::kUnavailable, fault + format_awaited_nodes(status.awaited_ids))
+  return ApiError(
+             ErrorCode::kUnavailable,
+             fault + format_start_advice(status.awaited_ids,
+                                         node.get_job_service().get_metrics().has_empty_majority))
       .create_response();
 }
 
@@ -235,6 +238,11 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
   // Only `cluster resize` needs this read, which blocks the event thread.
   if (principal.role == Role::kAdmin && status.configuration->get_phase() == ResizePhase::kJoint)
     body["file_epoch"] = read_file_epoch(options);
+  if (principal.role == Role::kAdmin) {
+    const JobMetrics metrics = node.get_job_service().get_metrics();
+    body["has_empty_majority"] = metrics.has_empty_majority;
+    body["has_records"] = metrics.record_count > 0;
+  }
   // It tells the size of other owners' jobs.
   if (principal.role != Role::kDesigner) body["useful_worker_count"] = status.useful_worker_count;
   return create_json_response(200, body);

@@ -33,8 +33,16 @@ class DataDirectoryCase(ServiceCase):
         return self.run_json("solve", PARKING, "--config", config)[0]["id"]
 
     def run_node(self, *options, config=CONFIG, prefix=(BINARY,)):
-        """Returns the ID of a job that node 0 has solved in the foreground before it crashed."""
+        """Returns the ID of a job that node 0 has solved in the foreground before it crashed.
+
+        The operator confirms the start of an empty store.
+        """
         process = self.start_process("node", "--config", config, "--id", 0, *options, prefix=prefix)
+        directory = Path(config).parent
+        wait_until(
+            lambda: "unreachable" not in self.get_cluster_output("status", directory), "node 0 runs"
+        )
+        self.get_cluster_output("bootstrap", directory)
         job_id = self.solve_job(config)
         process.kill()
         process.wait()
@@ -49,13 +57,9 @@ class DataDirectoryCase(ServiceCase):
         text = re.sub("data_dir = .*\n", "", (self.directory / CONFIG).read_text())
         self.write_file(CONFIG, f'{text}data_dir = "{path}"\n')
 
-    def permit_bootstrap(self):
-        """Lets a node of a cluster that has started run on an empty directory."""
-        text, count = re.subn(
-            "may_bootstrap = false.*\n", "", (self.directory / CONFIG).read_text()
-        )
-        self.assertEqual(count, 1)
-        self.write_file(CONFIG, text)
+    def assert_up_serves_nothing(self):
+        self.assert_up_waits_for_operator()
+        self.run_cluster("down")
 
     def assert_up_serves_job(self, job_id):
         self.run_cluster("up")
@@ -69,7 +73,8 @@ class ForegroundNodeTest(DataDirectoryCase):
         shutil.copytree(self.directory / "data", self.directory / "main/node-0")
         job_id = self.run_node("--data-dir", "data")
         (self.directory / "data").rename(self.directory / "moved")
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.assert_up_serves_nothing()
+        shutil.rmtree(self.directory / "data")
         self.run_node("--data-dir", "moved")
         self.assert_up_serves_job(job_id)
 
@@ -82,7 +87,6 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.run_node("--data-dir", "main/node-0/")
         self.assert_up_serves_job(self.run_node())
         self.run_cluster("down")
-        self.permit_bootstrap()
         job_id = self.run_node("--data-dir", "data")
         self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
         (self.directory / "main/node-0.other").unlink()
@@ -102,7 +106,6 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.initialize_cluster()
         self.run_cluster("up")
         self.run_cluster("down")
-        self.permit_bootstrap()
         self.run_node("--data-dir", "data")
         (self.directory / "main").rename(self.directory / "moved")
         self.addCleanup((self.directory / "moved").rename, self.directory / "main")
@@ -116,7 +119,7 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.assertEqual(self.read_data_directories(), [None])
         self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
         (self.directory / "data").rename(self.directory / "moved")
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.assert_up_serves_nothing()
         self.set_data_directory(self.directory / "moved")
         self.assert_up_serves_job(job_id)
 
@@ -126,7 +129,6 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.write_file(CONFIG, f"{header}nodes = [{{{', '.join(table.splitlines())}}}]\n")
         self.run_cluster("up")
         self.run_cluster("down")
-        self.permit_bootstrap()
         self.run_node("--data-dir", "data")
         self.assertIn("also a job store", self.run_cluster("up", expected_status=2).stderr)
 
@@ -135,12 +137,12 @@ class ForegroundNodeTest(DataDirectoryCase):
         shutil.copy(self.directory / CONFIG, self.directory / "main/copy.toml")
         self.assert_up_serves_job(self.run_node("--data-dir", "data", config="main/copy.toml"))
 
-    def test_up_does_not_replace_a_node_that_release_0_4_0_may_have_run(self):
+    def test_up_does_not_replace_a_node_that_an_earlier_release_may_have_run(self):
         self.initialize_cluster()
         settings = json.loads((self.directory / "main/launch.json").read_text())
-        del settings["has_started"]
+        del settings["is_new"]
         self.write_file("main/launch.json", json.dumps(settings))
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.assert_up_serves_nothing()
 
     def test_config_keeps_its_line_endings(self):
         self.initialize_cluster()
@@ -192,14 +194,44 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.run_program(*UNPRIVILEGED_PREFIX, *node, expected_status=2)
         self.assertFalse((self.directory / "other").exists())
 
-    def test_up_does_not_replace_nodes_that_may_have_run_from_copies(self):
-        self.initialize_cluster(node_count=3)
-        process = self.start_process("node", "--config", CONFIG, "--id", 0, "--data-dir", "data")
-        wait_until(lambda: "unhealthy" in self.get_cluster_output("status"), "node 0 runs")
+    def test_up_does_not_replace_a_node_that_has_run_from_a_copy(self):
+        self.initialize_cluster()
+        shutil.copytree(self.directory / "main", self.directory / "copy")
+        self.run_node("--data-dir", "data", config="copy/cluster.toml")
+        self.assert_up_serves_nothing()
+
+    def start_node_on_empty_store(self, prefix=(BINARY,)):
+        """Returns once the node waits for the operator."""
+        self.start_process(
+            "node", "--config", CONFIG, "--id", 0, "--data-dir", "new", prefix=prefix
+        )
+        wait_until(
+            lambda: "cluster bootstrap" in self.get_cluster_output("status"), "the node waits"
+        )
+
+    def test_files_of_a_new_cluster_start_it_only_once(self):
+        self.initialize_cluster()
+        process = self.start_process("node", "--config", CONFIG, "--id", 0, "--data-dir", "new")
+        self.solve_job()
         process.kill()
         process.wait()
-        errors = self.run_cluster("up", expected_status=2).stderr
-        self.assertIn("node 1, 2 has no `data_dir`", errors)
+        shutil.rmtree(self.directory / "new")
+        # Another secret hides the note in the kernel keyring, as a reboot does.
+        self.write_file("main/secret", "0123456789abcdef" * 2)
+        self.start_node_on_empty_store()
+
+    def test_read_only_files_start_a_cluster_only_with_a_bootstrap(self):
+        self.initialize_cluster()
+        (self.directory / "main").chmod(0o500)
+        self.start_node_on_empty_store(prefix=UNPRIVILEGED_PREFIX)
+        self.run_program(*UNPRIVILEGED_PREFIX, "cluster", "bootstrap", "--dir", "main")
+        self.solve_job()
+
+    def test_up_completes_a_new_cluster_beside_a_foreground_node(self):
+        self.initialize_cluster(node_count=3)
+        self.start_process("node", "--config", CONFIG, "--id", 0, "--data-dir", "data")
+        wait_until(lambda: "unhealthy" in self.get_cluster_output("status"), "node 0 runs")
+        self.run_cluster("up")
 
     def test_config_keeps_its_mode(self):
         self.initialize_cluster()
@@ -260,17 +292,21 @@ class LocalServiceTest(DataDirectoryCase):
         shutil.move(SERVICE_DIRECTORY, self.get_launch_directory() / "node-0")
         self.assert_up_serves_job(job_id)
 
-    def test_first_start_of_other_nodes_refuses_after_a_service(self):
+    def test_first_start_of_other_nodes_serves_nothing_after_a_service(self):
         self.initialize_cluster(node_count=3)
         self.install_service()
         self.addCleanup(shutil.rmtree, SERVICE_DIRECTORY.parent)
-        options = ("--config", "etc/cluster.toml", "--id", 0, "--data-dir", SERVICE_DIRECTORY)
-        process = self.start_process("node", *options)
-        wait_until(lambda: "unhealthy" in self.get_cluster_output("status", "etc"), "node 0 runs")
-        process.kill()
-        process.wait()
-        errors = self.run_cluster("up", "--id", "1,2", expected_status=2).stderr
-        self.assertIn("Start the services", errors)
+        options = ("node", "--config", "etc/cluster.toml", "--data-dir")
+        processes = [
+            self.start_process(*options, SERVICE_DIRECTORY.with_name(str(node_id)), "--id", node_id)
+            for node_id in (0, 1)
+        ]
+        self.solve_job("etc/cluster.toml")
+        for process in processes:
+            process.kill()
+            process.wait()
+        shutil.rmtree(SERVICE_DIRECTORY.with_name("1"))
+        self.assert_up_waits_for_operator("--id", "1,2")
 
     def test_service_refuses_a_node_that_up_has_run(self):
         self.initialize_cluster()
@@ -292,16 +328,13 @@ class LocalServiceTest(DataDirectoryCase):
         SERVICE_DIRECTORY.chmod(0)
         self.run_unprivileged("up")
 
-    def test_service_of_an_earlier_release_needs_data_dir(self):
+    def test_up_does_not_replace_an_unreadable_service_of_an_earlier_release(self):
         self.initialize_cluster()
         self.install_service()
         self.run_service()
         next(SERVICE_DIRECTORY.glob("cluster-*")).unlink()
-        for mode in (0o400, 0):
-            SERVICE_DIRECTORY.chmod(mode)
-            self.assertIn("has no `data_dir`", self.run_unprivileged("up", 2))
-        self.set_data_directory("node-0")
-        self.run_unprivileged("up")
+        SERVICE_DIRECTORY.chmod(0)
+        self.assertIn("without a job store", self.run_unprivileged("up", 3))
 
     def test_up_refuses_a_store_that_a_readable_service_of_an_earlier_release_has_outdated(self):
         self.initialize_cluster()
@@ -319,7 +352,7 @@ class LocalServiceTest(DataDirectoryCase):
         self.run_service()
         for path in SERVICE_DIRECTORY.glob("jobs.db*"):
             path.unlink()
-        self.run_unprivileged("up")
+        self.assertIn("without a job store", self.run_unprivileged("up", 3))
 
     def test_up_refuses_beside_a_running_service(self):
         self.initialize_cluster(node_count=3)
@@ -337,19 +370,6 @@ class LocalServiceTest(DataDirectoryCase):
         for ids in ("0", "0,1,2"):
             errors = self.run_cluster("up", "--id", ids, expected_status=2).stderr
             self.assertIn("Start the services", errors)
-
-    def test_job_marker_of_release_0_4_1_needs_data_dir(self):
-        self.initialize_cluster()
-        self.install_service()
-        self.run_cluster("up")
-        shutil.copy(self.directory / "etc/cluster.toml", self.directory / CONFIG)
-        (self.get_launch_directory() / "node-0.has-jobs").touch()
-        job_id = self.solve_job()
-        self.assertIn("has no `data_dir`", self.run_cluster("restart", expected_status=2).stderr)
-        self.run_neroli("result", job_id, "--config", CONFIG)
-        self.set_data_directory("node-0")
-        self.run_cluster("restart")
-        self.assert_up_serves_job(job_id)
 
 
 class RemoteServiceTest(LocalServiceTest):
@@ -389,7 +409,7 @@ class RemoteServiceTest(LocalServiceTest):
         self.assertIn("Connection reset", self.run_cluster("up", expected_status=3).stderr)
         self.assertFalse(self.get_launch_directory().exists())
         settings = json.loads((self.directory / "main/launch.json").read_text())
-        self.assertIsNone(settings["has_started"])
+        self.assertTrue(settings["is_new"])
 
 
 if __name__ == "__main__":

@@ -35,13 +35,17 @@ class UsedDirectoryTest(CommandTest):
         for node_id in node_ids:
             shutil.rmtree(self.directory / f"main/node-{node_id}")
 
-    def test_empty_majority_starts_only_with_the_remaining_store(self):
+    def test_empty_majority_serves_only_after_a_recovery(self):
         self.remove_data(1, 2)
-        process = self.run_cluster("up", "--id", "1,2", expected_status=2)
-        self.assertIn("node 1, 2 has no job store", process.stderr)
-        self.run_cluster("up", "--id", "1,2", "--this-host", expected_status=2)
-        self.assertEqual(find_processes(self.directory / "main"), [])
-        self.run_cluster("up")
+        self.assert_up_waits_for_operator("--id", "1,2")
+        self.assertIn("node 0 is absent", self.run_cluster("bootstrap", expected_status=3).stderr)
+        self.assert_up_waits_for_operator()
+        self.assertIn("is not new", self.run_cluster("bootstrap", expected_status=2).stderr)
+        # By now, the empty stores have merged that of node 0.
+        self.run_cluster("down")
+        self.assert_up_waits_for_operator()
+        self.run_neroli("result", self.job_id, "--timeout", 1, expected_status=3)
+        self.assertIn("are lost", self.run_cluster("recover").stderr)
         self.run_neroli("result", self.job_id)
 
     def test_node_that_cannot_start_leaves_the_others_running(self):
@@ -66,20 +70,20 @@ class UsedDirectoryTest(CommandTest):
     def test_up_needs_no_write_of_the_settings(self):
         path = self.directory / "main/launch.json"
         settings = json.loads(path.read_text())
-        del settings["has_started"]
+        settings["is_new"] = True
         path.unlink()
         # Even root cannot replace the target, because no suffix for a temporary file fits its name.
         path.symlink_to(self.write_file("x" * 255, json.dumps(settings)))
         self.assertIn("cannot write", self.run_cluster("up").stderr)
         self.run_neroli("result", self.job_id)
 
-    def test_empty_start_needs_an_explicit_setting(self):
+    def test_empty_start_needs_a_bootstrap(self):
         self.remove_data(0, 1, 2)
-        self.assertIn('"has_started": false', self.run_cluster("up", expected_status=2).stderr)
-        settings = json.loads((self.directory / "main/launch.json").read_text())
-        self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
-        self.run_cluster("up")
+        self.assert_up_waits_for_operator()
+        self.assertIn("cluster bootstrap", self.run_cluster("recover", expected_status=3).stderr)
+        self.run_cluster("bootstrap")
         self.assertEqual(self.run_json("jobs"), [])
+        self.assertIn("nothing has changed", self.run_cluster("bootstrap").stdout)
 
     def test_added_nodes_of_release_0_3_0_do_not_found_a_cluster(self):
         self.addCleanup(self.config.write_text, self.config.read_text())
@@ -88,7 +92,7 @@ class UsedDirectoryTest(CommandTest):
         larger_text = (self.directory / "larger/cluster.toml").read_text()
         self.config.write_text(larger_text.replace("-7-nodes", ""))
         self.addCleanup(self.run_cluster, "down")
-        self.assertIn("resize", self.run_cluster("up", "--id", "3,4,5,6", expected_status=2).stderr)
+        self.assert_up_waits_for_operator("--id", "3,4,5,6")
 
 
 class RollingRestartTest(CommandTest):
@@ -210,7 +214,7 @@ class ServiceTest(ServiceCase):
         for process in self.processes:
             process.kill()
             process.wait()
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.assert_up_waits_for_operator()
 
     def test_process_that_replaces_a_stopping_node_gets_sigterm(self):
         self.run_cluster("init", "--local", 1)

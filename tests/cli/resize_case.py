@@ -9,7 +9,7 @@ import time
 import tomllib
 import uuid
 
-from support import PARKING, CommandTest, read_expected
+from support import NODE_RESOURCES, PARKING, CommandTest, read_expected
 
 
 class Load:
@@ -94,6 +94,16 @@ class ResizeCase(CommandTest):
         self.assertTrue(load.job_ids)
         states = {job["id"]: job["state"] for job in self.run_json("jobs", "--limit", 0)}
         self.assertEqual({states.get(job_id) for job_id in load.job_ids}, {"complete"})
+
+    def assert_other_directory_is_not_marked(self, resize_options, previous_options):
+        """Node 1 of `main` gets the data directory of another cluster's node 1."""
+        data_option = ("--data-dir", self.directory / "data")
+        self.run_neroli("cluster", "init", "--dir", "other", "--local", 2, *data_option)
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "other")
+        self.run_neroli("cluster", "up", "--dir", "other", "--id", 1, *NODE_RESOURCES)
+        self.run_cluster("resize", *resize_options, *data_option, expected_status=3)
+        self.run_cluster("resize", *previous_options)
+        self.assertFalse((self.directory / "data/1/removed").exists())
 
     def assert_healthy_nodes(self, node_ids):
         (status,) = self.run_json("cluster", "status", "--dir", "main")

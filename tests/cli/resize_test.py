@@ -1,6 +1,5 @@
 """`neroli cluster resize` on local clusters and over ssh, while jobs run."""
 
-import json
 import os
 import shutil
 import signal
@@ -166,7 +165,6 @@ class LocalResizeTest(ResizeCase):
 
         for node_id in range(3):
             shutil.rmtree(stale / f"node-{node_id}")
-        self.run_neroli("cluster", "up", "--dir", stale, expected_status=2)
         for node_id in range(3):
             self.start_process(*node_command, node_id)
         time.sleep(1)
@@ -196,13 +194,25 @@ class LocalResizeTest(ResizeCase):
         self.run_cluster("resize", "--local", 1, "--base-port", self.select_base_port(1))
         self.run_cluster("down")
         shutil.rmtree(self.config.parent / "node-1")
-        self.run_cluster("up", expected_status=2)
-        settings = self.config.parent / "launch.json"
-        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"has_started": False}))
-        self.run_cluster("up")
+        self.assert_up_waits_for_operator()
+        self.run_cluster("bootstrap")
         self.assertFalse(self.read_config()["may_bootstrap"])
         self.run_cluster("resize", "--local", 2)
         self.assert_healthy_nodes([1, 2])
+
+    def test_cluster_starts_empty_after_the_loss_of_all_stores_during_a_resize(self):
+        self.start_cluster("main", 1)
+        self.run_cluster("resize", "--local", 3, "--no-launch", expected_status=3)
+        self.run_cluster("down")
+        shutil.rmtree(self.config.parent / "node-0")
+        self.assert_up_waits_for_operator()
+        self.run_cluster("bootstrap")
+        self.run_cluster("resize", "--local", 3)
+        self.assert_healthy_nodes([0, 1, 2])
+
+    def test_abandoned_resize_leaves_the_directory_of_another_cluster(self):
+        self.start_cluster("main", 1)
+        self.assert_other_directory_is_not_marked(("--local", 2), ("--local", 1))
 
     def test_invalid_input_changes_nothing(self):
         self.start_cluster("main", 1)
@@ -221,6 +231,25 @@ class LocalResizeTest(ResizeCase):
 
 
 class SshResizeTest(ResizeCase, SshCase):
+    def test_abandoned_resize_leaves_the_directory_of_another_cluster(self):
+        self.start_hosts(["127.0.0.1"])
+        new_hosts = self.write_file("new-hosts", "127.0.0.1\n127.0.0.2\n")
+        self.assert_other_directory_is_not_marked(("--hosts", new_hosts), ("--hosts", "hosts"))
+
+    def test_directory_from_before_a_resize_changes_nothing(self):
+        self.start_hosts(["127.0.0.1"])
+        stale = shutil.copytree(self.config.parent, self.directory / "stale")
+        self.run_cluster("resize", "--hosts", self.write_file("hosts", "127.0.0.1\n127.0.0.2\n"))
+        commands = ("rotate token secret", "add-token anna", "reload", "restart", "up", "down")
+        # Without a running node, only the epoch marker of its host shows the resize.
+        for omitted_nodes in ("node 1", "any nodes that it has added"):
+            for command in commands:
+                arguments = ("cluster", *command.split(), "--dir", stale)
+                errors = self.run_neroli(*arguments, expected_status=2).stderr
+                self.assertIn(f"would omit {omitted_nodes}", errors)
+            self.run_neroli("cluster", "down", "--dir", stale, "--id", 0)
+        self.assertEqual((stale / "token").read_text(), (self.directory / "main/token").read_text())
+
     def test_moves_to_other_hosts_after_a_failed_attempt(self):
         self.start_hosts(["127.0.0.1", "127.0.0.2", "127.0.0.2"])
         load = self.start_load()

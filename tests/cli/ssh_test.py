@@ -54,7 +54,7 @@ class SshTest(SshCase):
 
     def remove_settings_after_release_0_4_0(self):
         settings = json.loads((self.directory / "main/launch.json").read_text())
-        new_keys = {"has_started", "hosts"}
+        new_keys = {"hosts"}
         old_settings = {key: settings[key] for key in settings.keys() - new_keys}
         self.write_file("main/launch.json", json.dumps(old_settings))
 
@@ -74,6 +74,18 @@ class SshTest(SshCase):
         self.assertIn("run `cluster down`", self.run_cluster("up", expected_status=3).stderr)
         self.run_cluster("down")
         self.assertEqual(find_processes(self.remote_directory), [])
+        self.run_cluster("up")
+        self.assert_job_exists(job_id)
+
+    def test_new_addresses_keep_relative_data_directories(self):
+        self.start_hosts(HOSTS)
+        job_id = self.solve_job()
+        self.run_cluster("down")
+        for directory in list(self.remote_directory.glob("*/node-?")):
+            (directory.parent / "it's").mkdir(exist_ok=True)
+            directory.rename(directory.parent / "it's" / directory.name)
+        self.replace_hosts({'"node-': "\"./it's/node-"})
+        self.replace_hosts({"127.0.0.1": "127.0.0.4", "127.0.0.2": "127.0.0.5"})
         self.run_cluster("up")
         self.assert_job_exists(job_id)
 
@@ -122,7 +134,8 @@ class SshTest(SshCase):
         self.run_cluster("down")
         self.assertIn("0 of 3", self.run_cluster("up", *new_option, expected_status=2).stderr)
         self.remote_directory.rename(new_option[1])
-        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.assert_up_waits_for_operator()
+        self.run_cluster("down")
         self.run_cluster("up", *new_option)
         self.assert_job_exists(job_id)
 
@@ -131,7 +144,7 @@ class SshTest(SshCase):
         self.run_cluster("down")
         for identity in list(self.remote_directory.glob("*/node-*/identity")):
             shutil.rmtree(identity.parent)
-        self.run_cluster("up", expected_status=2)
+        self.assert_up_waits_for_operator()
         settings = json.loads((self.directory / "main/launch.json").read_text())
         self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
         self.run_cluster("up")

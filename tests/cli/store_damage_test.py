@@ -119,19 +119,15 @@ class StoreDamageTest(CommandTest):
         self.start_nodes(NODE_IDS)
         self.assert_all_jobs_listed()
 
-    def test_destroyed_stores_start_no_empty_cluster_until_they_are_moved_away(self):
+    def test_destroyed_stores_start_no_empty_cluster_until_a_bootstrap(self):
         self.stop_nodes(NODE_IDS)
         for path in map(self.get_store_path, NODE_IDS):
             path.write_bytes(bytes(path.stat().st_size))
         self.start_nodes(NODE_IDS)
         for node_id in NODE_IDS:
-            self.wait_for_log(node_id, "does not start an empty cluster")
+            self.wait_for_log(node_id, "waits for the operator")
         self.assertFalse(any(map(self.is_healthy, NODE_IDS)))
-
-        self.stop_nodes(NODE_IDS)
-        for path in map(self.get_store_path, NODE_IDS):
-            path.with_name("jobs.db.corrupt").unlink()
-        self.start_nodes(NODE_IDS)
+        self.run_cluster("bootstrap")
         self.wait_until_healthy()
 
     def test_nodes_create_their_deleted_directories_again(self):

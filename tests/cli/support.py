@@ -84,6 +84,11 @@ class CommandTest(unittest.TestCase):
             "cluster", command, "--dir", "main", *arguments, expected_status=expected_status
         )
 
+    def assert_up_waits_for_operator(self, *arguments):
+        """Leaves the nodes running."""
+        errors = self.run_cluster("up", *arguments, expected_status=3).stderr
+        self.assertIn("a majority of the nodes has started without a job store", errors)
+
     def run_json(self, *arguments, expected_status=0):
         output = self.run_neroli(*arguments, "--json", expected_status=expected_status).stdout
         return [json.loads(line) for line in output.splitlines()]

@@ -34,7 +34,7 @@ class UpgradeTest(CommandTest):
         self.old_directory = self.directory / "old"
         shutil.unpack_archive(FIXTURES / f"cluster-{self.RELEASE}.tar.xz", self.old_directory)
 
-    def start_upgraded_cluster(self, node_ids):
+    def start_upgraded_cluster(self, node_ids, expected_status=0):
         """Starts `node_ids` of the fixture's cluster, on free ports."""
         self.run_neroli("cluster", "init", "--dir", "new", "--local", 3)
         config_path = self.directory / "new" / "cluster.toml"
@@ -45,7 +45,8 @@ class UpgradeTest(CommandTest):
         self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "new")
         options = ["--this-host"] if len(node_ids) < 3 else []  # That does not wait.
         self.run_neroli(
-            "cluster", "up", "--dir", "new", "--id", *node_ids, *options, *NODE_RESOURCES
+            *("cluster", "up", "--dir", "new", "--id", *node_ids, *options, *NODE_RESOURCES),
+            expected_status=expected_status,
         )
         self.environment["NEROLI_CONFIG"] = str(config_path)
 
@@ -105,7 +106,8 @@ class UpgradeFrom041Test(UpgradeFrom030Test):
                 path.unlink()
         link_path = self.old_directory / "node-2" / "jobs.db"
         link_path.resolve().replace(link_path)
-        self.start_upgraded_cluster(node_ids=[0, 1, 2])
+        self.start_upgraded_cluster(node_ids=[0, 1, 2], expected_status=3)
+        self.run_neroli("cluster", "recover", "--dir", "new")
         self.assert_all_jobs_present()
 
 

@@ -12,9 +12,11 @@ using enum CatchUpAction;
 TEST(CatchUpRuleTest, NeedsHalfOfTheNodesToBeReadySources) {
   for (const auto& [node_count, quorum_size] : {std::pair{3U, 2U}, {4U, 2U}, {5U, 3U}, {9U, 5U}}) {
     CatchUpEvidence evidence{.node_count = node_count, .has_offered_boot_record = true};
-    evidence.source_count = evidence.ready_source_count = quorum_size - 1;
+    evidence.source_count = evidence.established_source_count = evidence.ready_source_count =
+        quorum_size - 1;
     EXPECT_EQ(choose_catch_up_action(evidence), kRetry) << "node_count=" << node_count;
-    evidence.source_count = evidence.ready_source_count = quorum_size;
+    evidence.source_count = evidence.established_source_count = evidence.ready_source_count =
+        quorum_size;
     EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromReadyNodes)
         << "node_count=" << node_count;
   }
@@ -24,6 +26,7 @@ TEST(CatchUpRuleTest, CountsUnmarkedStoresOnlyIfAllNodesAnswer) {
   CatchUpEvidence evidence{.node_count = 5,
                            .source_count = 3,
                            .marked_source_count = 2,
+                           .established_source_count = 3,
                            .has_waited_for_absent_nodes = true,
                            .has_offered_boot_record = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
@@ -35,6 +38,7 @@ TEST(CatchUpRuleTest, UsesMarkedStoresOnlyAfterTryingTheAbsentNodes) {
   CatchUpEvidence evidence{.node_count = 5,
                            .source_count = 2,
                            .marked_source_count = 2,
+                           .established_source_count = 2,
                            .has_offered_boot_record = true,
                            .has_complete_history = true};
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
@@ -46,6 +50,7 @@ TEST(CatchUpRuleTest, HalfOfTheStoresAreTooFewMarkedOnes) {
   EXPECT_EQ(choose_catch_up_action({.node_count = 4,
                                     .source_count = 2,
                                     .marked_source_count = 2,
+                                    .established_source_count = 2,
                                     .has_waited_for_absent_nodes = true,
                                     .has_offered_boot_record = true}),
             kRetry);
@@ -64,6 +69,7 @@ TEST(CatchUpRuleTest, NeverFinishesWithoutABootRecord) {
                                     .source_count = 2,
                                     .ready_source_count = 2,
                                     .marked_source_count = 2,
+                                    .established_source_count = 2,
                                     .has_waited_for_absent_nodes = true}),
             kRetry);
 }
@@ -77,7 +83,7 @@ TEST(CatchUpRuleTest, FoundsOnlyWithAnEmptyMajorityThatHasTriedTheAbsentNodes) {
   EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
   evidence.source_count = 2;
   evidence.is_empty = false;
-  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
+  EXPECT_EQ(choose_catch_up_action(evidence), kWaitForOperator);
 }
 
 TEST(CatchUpRuleTest, WritesTheFirstBootRecordOnlyWithAMarkedMajority) {
@@ -91,30 +97,26 @@ TEST(CatchUpRuleTest, WritesTheFirstBootRecordOnlyWithAMarkedMajority) {
   EXPECT_EQ(choose_catch_up_action(evidence), kWriteBootstrapBootRecord);
 }
 
-TEST(CatchUpRuleTest, NodeThatHasRenamedACorruptStoreNeverFounds) {
-  CatchUpEvidence evidence{.node_count = 3,
-                           .source_count = 1,
-                           .has_waited_for_absent_nodes = true,
-                           .is_empty = true,
-                           .has_corrupt_store = true};
-  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
-  evidence.source_count = 2;
-  EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
-  evidence.marked_source_count = 2;
-  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
+TEST(CatchUpRuleTest, FoundsOnlyWithAPermission) {
+  EXPECT_EQ(choose_catch_up_action(
+                {.node_count = 3, .source_count = 2, .is_empty = true, .may_bootstrap = false}),
+            kWaitForOperator);
 }
 
-TEST(CatchUpRuleTest, NodeThatHasRenamedACorruptStoreNeedsAJobOrAMarkedStore) {
-  CatchUpEvidence evidence{.node_count = 3,
-                           .source_count = 2,
-                           .has_offered_boot_record = true,
-                           .has_corrupt_store = true};
-  EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
-  evidence.marked_source_count = 1;
-  EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
-  evidence.marked_source_count = 0;
-  evidence.has_job_records = true;
-  EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
+TEST(CatchUpRuleTest, AllNodesNeedEstablishedStoresThatIntersectEveryMajority) {
+  for (const auto& [node_count, quorum_size] : {std::pair{1U, 1U}, {2U, 1U}, {4U, 2U}, {5U, 3U}}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    CatchUpEvidence evidence{.node_count = node_count,
+                             .source_count = node_count - 1,
+                             .established_source_count = quorum_size - 1,
+                             .has_offered_boot_record = true};
+    EXPECT_EQ(choose_catch_up_action(evidence), kWaitForOperator);
+    evidence.is_established = true;
+    EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
+    evidence.is_established = false;
+    evidence.is_recovering = true;
+    EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromRemainingNodes);
+  }
 }
 
 TEST(BootRecordTest, NewStoreOutranksEveryLaterBootOfTheOldStoreWhateverTheClock) {

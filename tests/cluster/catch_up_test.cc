@@ -1,7 +1,6 @@
 // One test per rule of the catch-up protocol (docs/job-records.md).
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -62,20 +61,17 @@ class CatchUpTest : public testing::Test {
 
   ReplicaState read_state(NodeId node) { return load_store(cluster_.get_store(node)).state; }
 
-  // Starts all nodes, node 0 on an unmarked copy of its store, whose load takes 30 s.
-  void expect_wait_for_restored_store(const std::string& job_id) {
-    cluster_.get_store(0).write_replica_state("");
-    // Only an operation after the start can be suspended, so the first load fails.
-    cluster_.get_store(0).set_unreadable(true);
-    start_nodes({0, 1, 2});
-    cluster_.simulator.run_for(500ms);
-    cluster_.set_store_hung(0, true);
-    cluster_.get_store(0).set_unreadable(false);
+  void expect_wait_for_operator(const std::string& job_id) {
     EXPECT_FALSE(wait_for_health(1, 30s));
-    EXPECT_EQ(get_error(cluster_.get_job(2, job_id)), ServiceErrorCode::kUnavailable);
-    cluster_.set_store_hung(0, false);
-    cluster_.wait_until_healthy();
-    EXPECT_EQ(cluster_.count_holders(job_id, RecordState::kComplete), 3);
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_THAT(std::get<ServiceError>(cluster_.get_job(node, job_id)).message,
+                  testing::HasSubstr("a majority of the nodes has started without a job store"));
+    }
+  }
+
+  void end_wait_of_all_nodes(bool may_bootstrap) {
+    for (const NodeId node : {0, 1, 2})
+      cluster_.get_service(node).recover_without_nodes({}, may_bootstrap);
   }
 
   // Pauses node 1, and restarts the others with the boot record of a process that has replaced it.
@@ -253,7 +249,7 @@ TEST_F(CatchUpTest, RecoveryExpires) {
 
 // All nodes are live, but node 0, which holds the job, cannot be a source.
 TEST_F(CatchUpTest, OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs) {
-  cluster_.solve_job(2, "earlier");  // Stores without a job wait for node 0 in any case.
+  cluster_.solve_job(2, "earlier");
   const MemoryRecordStore old_store = cluster_.get_store(1);
   cluster_.simulator.restart_node(1);
   cluster_.wait_until_healthy();
@@ -338,28 +334,57 @@ TEST_F(CatchUpTest, NewClusterStartsWithASilentMinority) {
   EXPECT_EQ(cluster_.get_stored_state(2, id), RecordState::kComplete);
 }
 
-TEST_F(CatchUpTest, EmptyStoresWaitForALiveNodeThatLoadsItsStore) {
+TEST_F(CatchUpTest, EmptyMajorityWaitsForTheOperatorAlsoAfterItHasMergedAnOldStore) {
+  const std::string earlier_id = cluster_.solve_job(2, "earlier").id;
   const std::string id = solve_without_node_2_and_stop();
-  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
-  expect_wait_for_restored_store(id);
-}
-
-// Nodes 1 and 2 have bootstrapped a new cluster before the restore.
-TEST_F(CatchUpTest, MarkedStoresWithoutJobsWaitForALiveNodeThatLoadsItsStore) {
-  const MemoryRecordStore store_without_jobs = cluster_.get_store(1);
-  const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(1) = store_without_jobs;
-  expect_wait_for_restored_store(id);
-}
-
-TEST_F(CatchUpTest, NewClusterStartsOnceANodeWithAnUnreadableStoreStops) {
-  stop_all_nodes();
-  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
-  cluster_.get_store(0).set_unreadable(true);
+  for (const NodeId node : {0, 1}) cluster_.get_store(node) = {};
+  cluster_.may_bootstrap = false;
   start_nodes({0, 1, 2});
-  EXPECT_FALSE(wait_for_health(1, 30s));
-  cluster_.simulator.crash_node(0);
+  expect_wait_for_operator(id);
+  ASSERT_EQ(cluster_.count_holders(earlier_id, RecordState::kComplete), 3);
+  stop_all_nodes();
+  start_after_reboot({0, 1, 2});
+  expect_wait_for_operator(id);
+  end_wait_of_all_nodes(/*may_bootstrap=*/false);
   cluster_.wait_until_healthy();
+  EXPECT_FALSE(get_error(cluster_.get_job(0, earlier_id)));
+}
+
+TEST_F(CatchUpTest, EmptyMajorityServesAllJobsOnceItsStoresReturn) {
+  const std::string id = solve_without_node_2_and_stop();
+  const MemoryRecordStore store = cluster_.get_store(0);
+  for (const NodeId node : {0, 1}) cluster_.get_store(node) = {};
+  start_nodes({0, 1, 2});
+  expect_wait_for_operator(id);
+  cluster_.simulator.crash_node(0);
+  cluster_.get_store(0) = store;
+  start_nodes({0});
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, EmptyStoresOfAUsedClusterServeOnlyAfterABootstrap) {
+  const std::string id = solve_without_node_2_and_stop();
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
+  cluster_.may_bootstrap = false;
+  start_nodes({0, 1, 2});
+  end_wait_of_all_nodes(/*may_bootstrap=*/false);
+  expect_wait_for_operator(id);
+  end_wait_of_all_nodes(/*may_bootstrap=*/true);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.solve_job(0, "later").state, JobState::kComplete);
+}
+
+TEST_F(CatchUpTest, BootstrapNeedsEveryNodeThatTheOperatorHasNotNamed) {
+  solve_without_node_2_and_stop();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+  cluster_.may_bootstrap = false;
+  start_nodes({1, 2});
+  for (const std::set<NodeId>& absent_ids : {std::set<NodeId>{}, {0}}) {
+    for (const NodeId node : {1, 2})
+      cluster_.get_service(node).recover_without_nodes(absent_ids, /*may_bootstrap=*/true);
+    EXPECT_EQ(wait_for_health(1, 20s), !absent_ids.empty());
+  }
 }
 
 TEST_F(CatchUpTest, NewClusterStartsBesideAnEmptyStoreThatFailsWrites) {
@@ -381,63 +406,6 @@ TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
   }
 }
 
-TEST_F(CatchUpTest, EmptyStoresWaitForALoadingNodeThatRestartsOrPauses) {
-  const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(0).write_replica_state("");
-  for (const bool is_coordinator : {false, true}) {
-    for (const bool is_paused : {false, true}) {
-      for (const Duration outage : {2s, 8s}) {
-        SCOPED_TRACE(testing::Message() << "is_coordinator=" << is_coordinator << " is_paused="
-                                        << is_paused << " seconds=" << outage / 1s);
-        TestCluster cluster(3);
-        // No store loads before the election, so either role can get the restored one.
-        for (const NodeId node : {0, 1, 2}) cluster.simulator.crash_node(node);
-        for (const NodeId node : {0, 1, 2}) {
-          cluster.get_store(node).set_unreadable(true);
-          cluster.simulator.start_node(node);
-        }
-        cluster.simulator.run_for(3s);
-        const NodeId restored = (cluster.get_coordinator_id() + (is_coordinator ? 0 : 1)) % 3;
-        const NodeId other = (restored + 1) % 3;
-        for (const NodeId node : {other, (other + 1) % 3}) cluster.get_store(node) = {};
-        const auto is_bootstrapped = [&] { return cluster.get_service(other).is_healthy(); };
-        ASSERT_FALSE(cluster.wait_until(is_bootstrapped, 15s));
-
-        is_paused ? cluster.simulator.pause_node(restored) : cluster.simulator.crash_node(restored);
-        cluster.simulator.run_for(outage);
-        is_paused ? cluster.simulator.resume_node(restored)
-                  : cluster.simulator.start_node(restored);
-        EXPECT_FALSE(cluster.wait_until(is_bootstrapped, 15s));
-        cluster.get_store(restored) = cluster_.get_store(0);
-        cluster.wait_until_healthy();
-        EXPECT_FALSE(get_error(cluster.get_job(other, id)));
-      }
-    }
-  }
-}
-
-TEST_F(CatchUpTest, RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed) {
-  const std::string id = solve_without_node_2_and_stop();
-  cluster_.get_store(0).write_replica_state("");
-  for (const std::vector<NodeId>& restarted_ids : {std::vector<NodeId>{1}, {2}, {1, 2}}) {
-    SCOPED_TRACE(testing::PrintToString(restarted_ids));
-    stop_all_nodes();
-    for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
-    cluster_.get_store(0).set_unreadable(true);
-    start_nodes({0, 1, 2});
-    ASSERT_FALSE(wait_for_health(1, 15s));
-    cluster_.simulator.crash_node(0);
-    for (const NodeId node : restarted_ids) cluster_.simulator.restart_node(node);
-    EXPECT_FALSE(wait_for_health(1, 8900ms));
-    EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
-    cluster_.get_store(0).set_unreadable(false);
-    start_nodes({0});
-    cluster_.wait_until_healthy();
-    EXPECT_FALSE(get_error(cluster_.get_job(1, id)));
-  }
-}
-
-// An expected failure: the other nodes cannot distinguish the store from a restored one that loads.
 TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
   stop_all_nodes();
   for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
@@ -447,8 +415,7 @@ TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
   cluster_.simulator.run_for(500ms);
   cluster_.set_store_hung(0, true);
   cluster_.get_store(0).set_unreadable(false);
-  const bool is_majority_healthy = wait_for_health(1, 60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_majority_healthy), "is_majority_healthy");
+  EXPECT_TRUE(wait_for_health(1, 15s));
   cluster_.set_store_hung(0, false);
   cluster_.wait_until_healthy();
 }

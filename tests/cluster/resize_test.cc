@@ -249,10 +249,12 @@ TEST_F(ResizeTest, EpochMarkersKeepEmptyAndRestoredStoresFromFormingASecondClust
         node < wiped_count ? cluster_->wipe_node(node) : cluster_->simulator.start_node(node);
       }
       cluster_->simulator.run_for(30s);
+      // Without markers, a restored majority and three new stores serve.
+      const bool is_serving = !has_markers && wiped_count != 2;
       for (const NodeId node : {0, 1, 2}) {
-        EXPECT_EQ(cluster_->get_service(node).is_healthy(), !has_markers);
+        EXPECT_EQ(cluster_->get_service(node).is_healthy(), is_serving);
         EXPECT_EQ(get_error(cluster_->submit_jobs(node, {{"", "second", "", {}}})),
-                  has_markers ? std::optional(ServiceErrorCode::kUnavailable) : std::nullopt);
+                  is_serving ? std::nullopt : std::optional(ServiceErrorCode::kUnavailable));
       }
     }
   }

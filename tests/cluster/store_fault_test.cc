@@ -80,6 +80,9 @@ TEST_F(StoreFaultTest, NodesThatSalvageNoJobStartNoEmptyCluster) {
   cluster_.simulator.crash_node(2);
   cluster_.get_store(2) = old_store;
   cluster_.simulator.start_node(2);
+  EXPECT_FALSE(cluster_.wait_until(is_any_node_healthy, 20s)) << "with one restored store";
+  for (NodeId node = 0; node < 3; ++node)
+    cluster_.get_service(node).recover_without_nodes({}, /*may_bootstrap=*/false);
   cluster_.wait_until_healthy();
   EXPECT_EQ(get_value(cluster_.get_job(0, id)).state, JobState::kComplete);
 }

@@ -186,6 +186,19 @@ def resume_replaced_process(client: RecordClient) -> None:
     cluster.start_nodes([holder_id])
 
 
+def bootstrap_cluster(cluster: LocalCluster) -> None:
+    """Sends the requests of `neroli cluster bootstrap`."""
+
+    def send_request(node_id: int) -> bool:
+        body = {"without": [], "bootstrap": True}
+        reply = cluster.client.send_request(node_id, "POST", "/v1/cluster/recover", body)
+        return reply.status == 200
+
+    for node_id in cluster.node_ids:
+        if not wait_until(functools.partial(send_request, node_id), JOB_TIMEOUT_SECONDS):
+            raise ScenarioError(f"node {node_id} did not accept the bootstrap")
+
+
 def restore_backup(client: RecordClient) -> None:
     """A bare majority of a new cluster imports a backup. Then each minority loses its disks."""
     cluster = client.cluster
@@ -193,6 +206,7 @@ def restore_backup(client: RecordClient) -> None:
     client.submit_jobs(0, LONG_WORKLOAD)
     records = cluster.client.export_records(0).body["records"]
     cluster.wipe_when_all_healthy(cluster.node_ids)
+    bootstrap_cluster(cluster)
     cluster.wait_until_healthy(cluster.node_ids)
     node_ids, count = client.list_node_ids(), cluster.max_faulty_count
     reconnect_nodes = cluster.isolate_nodes(node_ids[-count:])

@@ -290,7 +290,9 @@ class OpenApiTest(ClusterTestCase):
     def test_recovery_takes_a_minority_of_the_node_ids(self):
         reply = self.call_api("POST", "/v1/cluster/recover", 200, {"without": [2, 2]})
         self.assertEqual(reply, {"without": [2]})
-        for node_ids in ([], [3], [-1], ["1"], [2**32], [1, 2], 1):
+        self.call_api("POST", "/v1/cluster/recover", 200, {"without": [], "bootstrap": True})
+        self.call_api("POST", "/v1/cluster/recover", 400, {"without": [], "bootstrap": 1})
+        for node_ids in ([3], [-1], ["1"], [2**32], [1, 2], 1):
             self.call_api("POST", "/v1/cluster/recover", 400, {"without": node_ids})
 
     def test_generation_attempt_depends_only_on_its_body(self):

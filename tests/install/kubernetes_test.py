@@ -145,6 +145,20 @@ class KubernetesTest(CommandTest):
         except OSError:
             return False
 
+    def wait_until_nodes_need_operator(self):
+        def count_waiting_nodes():
+            arguments = ("cluster", "status", "--dir", self.secret_directory)
+            return self.run_neroli(*arguments, expected_status=None).stdout.count("bootstrap")
+
+        wait_until(lambda: count_waiting_nodes() == NODES["replicas"], "all nodes wait")
+
+    def bootstrap_cluster(self):
+        """Runs the guide's command on a copy of the secret, which stays as it is."""
+        self.wait_until_nodes_need_operator()
+        copy = shutil.copytree(self.secret_directory, self.directory / "copy", dirs_exist_ok=True)
+        self.run_neroli("cluster", "bootstrap", "--dir", copy)
+        self.assertTrue(all(map(self.is_node_ready, range(NODES["replicas"]))))
+
     def count_workers(self):
         status = self.run_neroli("cluster", "status", "--dir", self.secret_directory, "--json")
         return len(json.loads(status.stdout)["workers"])
@@ -155,14 +169,14 @@ class KubernetesTest(CommandTest):
             self.start_pod(WORKERS, "neroli-worker", index) for index in range(WORKERS["replicas"])
         ]
         nodes = [self.start_pod(NODES, "neroli", index) for index in node_indices]
-        wait_until(lambda: all(map(self.is_node_ready, node_indices)), "all nodes are ready")
+        self.bootstrap_cluster()
         wait_until(lambda: self.count_workers() == len(workers), "all workers have joined")
 
         [job] = self.run_json("submit", PUZZLE, "--representation", "positions")
         self.stop_pod(WORKERS, workers.pop())
         for index in reversed(node_indices):
             self.stop_pod(NODES, nodes[index])
-            self.start_pod(NODES, "neroli", index)
+            nodes[index] = self.start_pod(NODES, "neroli", index)
             wait_until(lambda index=index: self.is_node_ready(index), f"node {index} is ready")
         wait_until(lambda: self.count_workers() == len(workers), "the workers have found the nodes")
 
@@ -172,6 +186,14 @@ class KubernetesTest(CommandTest):
 
         client = neroli.Client.from_config(self.environment["NEROLI_CONFIG"])
         self.assert_expected_result(PUZZLE, client.wait_for_job(job["id"])["result"])
+
+        # Pods that have lost their volumes start no second cluster.
+        for process in nodes:
+            self.stop_pod(NODES, process)
+        for index in node_indices:
+            shutil.rmtree(self.directory / f"volumes/neroli-{index}")
+            self.start_pod(NODES, "neroli", index)
+        self.wait_until_nodes_need_operator()
 
 
 if __name__ == "__main__":

@@ -30,5 +30,3 @@ add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
 add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
 add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
 add_known_bug(expired_list_cursor deterministic "cursor has expired" expired_list_cursor.py)
-add_known_bug(up_after_copied_config deterministic "complete job gets status=404"
-              up_after_copied_config.py)

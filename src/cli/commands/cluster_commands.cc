@@ -12,10 +12,12 @@
 #include "cli/cluster_access.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
+#include "cli/launch/cluster_recovery.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/data_directories.h"
+#include "cli/launch/node_list_check.h"
 #include "cli/launch/node_processes.h"
 #include "cli/launch/start_space.h"
 #include "cli/terminal.h"
@@ -45,10 +47,15 @@ std::vector<NodeId> add_running_nodes(const ClusterConfig& config, std::vector<N
 }
 
 // Call it once a node has been healthy.
-void forbid_bootstrap(const ManagedCluster& cluster) {
-  if (!load_cluster_config(cluster.directory / kClusterConfigFileName).may_bootstrap) return;
+void record_healthy_cluster(const ManagedCluster& cluster) {
+  if (!cluster.settings.is_new) return;
   const UniqueDescriptor lock = lock_cluster_directory(cluster.directory);
-  write_bootstrap_permission(cluster, /*may_bootstrap=*/false);
+  forbid_bootstrap(cluster);
+}
+
+// True if the command is meant for the whole cluster.
+bool selects_all_nodes(const Options& options) {
+  return options.cluster.node_ids.empty() && !options.cluster.is_this_host;
 }
 
 // Returns whether the healthy nodes outside `excluded_ids` are a majority. Running nodes get
@@ -83,7 +90,6 @@ ExitStatus stop_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
   // A killed process can release its pid file before its port.
   std::this_thread::sleep_for(std::chrono::seconds(1));
   statuses = probe_nodes(cluster.config, node_ids);
-  record_running_nodes(cluster);
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     const NodeStatus& status = statuses[index];
@@ -107,7 +113,7 @@ ExitStatus restart_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
   if (!start_nodes(cluster, launcher, options, node_ids)) return ExitStatus::kUnavailable;
   if (stop_status != ExitStatus::kSuccess) return stop_status;
   wait_until_healthy(cluster.config, {node_ids.begin(), node_ids.end()});
-  forbid_bootstrap(cluster);
+  record_healthy_cluster(cluster);
   fmt::print("Restarted node {}.\n", fmt::join(node_ids, ", "));
   std::fflush(stdout);
   return ExitStatus::kSuccess;
@@ -201,7 +207,11 @@ ExitStatus run_cluster_up(const Options& options) {
   const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
   if (exists && !options.cluster.is_this_host)
     require_compatible_nodes(config, /*ignores_minority=*/false);
-  if (!start_nodes(cluster, *create_launcher(cluster), options, node_ids)) {
+  const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  const bool needs_current_list = exists && selects_all_nodes(options);
+  if (needs_current_list)
+    require_current_node_list(cluster, *launcher, probe_all_nodes(cluster.config));
+  if (!start_nodes(cluster, *launcher, options, node_ids)) {
     if (exists && !options.cluster.is_this_host) warn_of_absent_nodes(config);
     return ExitStatus::kUnavailable;
   }
@@ -209,8 +219,13 @@ ExitStatus run_cluster_up(const Options& options) {
 
   const std::vector<NodeId> running_ids = add_running_nodes(config, node_ids);
   if (create_configuration(config)->is_quorum(running_ids)) {
+    if (cluster.settings.requests_bootstrap &&
+        std::ranges::none_of(probe_all_nodes(config), &NodeStatus::has_records))
+      end_operator_wait(config, {}, RecoveryKind::kBootstrap);
     wait_until_healthy(config, node_ids);
-    forbid_bootstrap(cluster);
+    record_healthy_cluster(cluster);
+    // The stores can show a resize that the files do not.
+    if (needs_current_list) require_listed_nodes(config, probe_all_nodes(config));
   } else {
     print_warning("the running nodes are not a majority, so the cluster accepts no job yet");
   }
@@ -226,7 +241,11 @@ ExitStatus run_cluster_up(const Options& options) {
 ExitStatus run_cluster_down(const Options& options) {
   const ManagedCluster cluster = open_running_cluster(options);
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
-  return stop_nodes(cluster, *create_launcher(cluster), node_ids);
+  const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  if (selects_all_nodes(options))
+    require_current_node_list(cluster, *launcher, probe_all_nodes(cluster.config));
+  record_running_nodes(cluster);
+  return stop_nodes(cluster, *launcher, node_ids);
 }
 
 ExitStatus run_cluster_restart(const Options& options) {
@@ -242,7 +261,10 @@ ExitStatus run_cluster_restart(const Options& options) {
   // Finds a refusal, or a host that hangs, while the nodes still serve.
   require_one_data_directory(cluster, launcher->inspect_stores(node_ids));
   const bool is_partial = node_ids.size() < node_count;
-  bool is_incompatible = has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial);
+  const std::vector<NodeStatus> statuses = probe_all_nodes(cluster.config);
+  bool is_incompatible = has_incompatible_node(statuses, /*ignores_minority=*/is_partial);
+  // Every node gets the directory's credentials, also with --id.
+  require_current_node_list(cluster, *launcher, statuses);
   if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
     validate_credentials(cluster);
@@ -253,8 +275,9 @@ ExitStatus run_cluster_restart(const Options& options) {
       print_warning(failure);
     }
     // A node shows its version only once it has the directory's token and certificate.
-    is_incompatible = has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial) ||
-                      (has_old_release && add_running_nodes(cluster.config, {}).empty());
+    is_incompatible =
+        has_incompatible_node(probe_all_nodes(cluster.config), /*ignores_minority=*/is_partial) ||
+        (has_old_release && add_running_nodes(cluster.config, {}).empty());
   }
   if (is_incompatible) {
     if (is_partial) throw InputError(kIncompatibleNodesMessage);

@@ -550,11 +550,14 @@ class CommandLineParser {
     CLI::App& status = add_command(parent, "status", run_cluster_status, "Show every node");
     CLI::App& reload = add_command(parent, "reload", run_cluster_reload,
                                    "Apply the directory's tokens, secret and certificate");
-    CLI::App& recover =
-        add_command(parent, "recover", run_cluster_recover, "End the wait for nodes that are lost");
-    add_node_ids_option(recover, "--without", cluster.node_ids,
-                        "The absent nodes, whose disks will not return")
-        ->required();
+    CLI::App& bootstrap = add_command(parent, "bootstrap", run_cluster_bootstrap,
+                                      "Start an empty cluster on nodes that wait without data");
+    CLI::App& recover = add_command(parent, "recover", run_cluster_recover,
+                                    "End the wait for nodes or job stores that are lost");
+    for (CLI::App* app : {&bootstrap, &recover}) {
+      add_node_ids_option(*app, "--without", cluster.node_ids,
+                          "The absent nodes, whose disks will not return");
+    }
     CLI::App& resize =
         add_command(parent, "resize", run_cluster_resize, "Add and remove nodes while jobs run");
     resize.add_flag("--no-launch", cluster.skips_launch,

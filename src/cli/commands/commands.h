@@ -49,6 +49,7 @@ ExitStatus run_cluster_restart(const Options& options);
 ExitStatus run_cluster_status(const Options& options);
 
 // recover_command.cc
+ExitStatus run_cluster_bootstrap(const Options& options);
 ExitStatus run_cluster_recover(const Options& options);
 
 // resize_command.cc

@@ -9,6 +9,7 @@
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/node_list_check.h"
 #include "jobs/job_service.h"
 #include "node/api_tokens.h"
 #include "node/cluster_directory.h"
@@ -19,20 +20,28 @@ namespace {
 // The name of a new main token until the nodes accept it.
 constexpr const char* kNextTokenName = "main.next";
 
-// SIGHUP ends a node of an earlier release.
+void require_reloadable_nodes(const ManagedCluster& cluster) {
+  // SIGHUP ends a node of an earlier release.
+  require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
+  require_current_node_list(cluster, *create_launcher(cluster), probe_all_nodes(cluster.config));
+  record_running_nodes(cluster);
+}
+
 ManagedCluster open_reloadable_cluster(const Options& options) {
   ManagedCluster cluster = open_running_cluster(options);
   if (options.cluster.is_this_host) return cluster;
-  require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
-  record_running_nodes(cluster);
+  require_reloadable_nodes(cluster);
   return cluster;
 }
 
 ExitStatus reload_credentials(const ManagedCluster& cluster, const Options& options) {
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
-  return report_failures(apply_credentials(cluster, *create_launcher(cluster), node_ids))
-             ? ExitStatus::kSuccess
-             : ExitStatus::kUnavailable;
+  if (!report_failures(apply_credentials(cluster, *create_launcher(cluster), node_ids)))
+    return ExitStatus::kUnavailable;
+  // The nodes may have refused this directory's token before, and a resize may have run meanwhile.
+  if (!options.cluster.is_this_host)
+    require_listed_nodes(cluster.config, probe_all_nodes(cluster.config));
+  return ExitStatus::kSuccess;
 }
 
 // Erases `token` under each of its names, and returns them.
@@ -93,8 +102,7 @@ ExitStatus run_cluster_rotate(const Options& options) {
     // No node can be probed without a certificate to trust.
     if (!exists(config.http_ca_file)) write_new_certificate(cluster.directory, config.nodes);
   }
-  require_compatible_nodes(config, /*ignores_minority=*/true);
-  record_running_nodes(cluster);
+  require_reloadable_nodes(cluster);
   if (credentials.contains("token")) rotate_main_token(cluster);
   if (credentials.contains("secret")) write_credential(config.secret_file, generate_credential());
   if (credentials.contains("certificate")) write_new_certificate(cluster.directory, config.nodes);

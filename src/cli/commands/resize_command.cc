@@ -56,7 +56,7 @@ class ResizeCommand {
 
   void resize_cluster() {
     read_configuration();
-    write_bootstrap_permission(cluster_, /*may_bootstrap=*/false);
+    forbid_bootstrap(cluster_);
     // Any target serves to finish a change that cannot be abandoned.
     while (get_config().phase >= ResizePhase::kJoint) take_step(get_config().nodes);
     const std::vector<NodeConfig> target_nodes =
@@ -81,9 +81,10 @@ class ResizeCommand {
                std::ranges::any_of(config.nodes, uses_https) ? " and certificate" : "");
     if (removed_ids_.empty()) return;
     fmt::print(
-        "Removed node {}. Delete the data directory of each: it keeps every job, also those that "
+        "Removed node {}. Delete the data directory of each, if its file `identity` names cluster "
+        "{}: it keeps every job, also those that "
         "are deleted later.\n",
-        fmt::join(removed_ids_, ", "));
+        fmt::join(removed_ids_, ", "), format_cluster_id(config.cluster_id));
   }
 
  private:
@@ -201,7 +202,7 @@ class ResizeCommand {
                       std::inserter(failures, failures.end()));
     std::ranges::move(launcher->stop_nodes(node_ids), std::inserter(failures, failures.end()));
     for (const LaunchFailure& failure : failures)
-      print_warning(failure + "; it no longer votes, but stop it and delete its data directory");
+      print_warning(failure + "; it no longer votes, but stop it if it runs");
   }
 
   void write_config(const ClusterConfig& config) {

@@ -170,11 +170,9 @@ ManagedCluster create_managed_cluster(const Options& options) {
   }
   cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
   apply_launch_options(options, cluster.settings);
-  cluster.settings.records_start = true;
+  cluster.settings.is_new = true;
   save_launch_settings(cluster_options.directory, cluster.settings);
-  cluster = open_managed_cluster(options);
-  cluster.settings.has_started = false;  // No other program has had the directory's files yet.
-  return cluster;
+  return open_managed_cluster(options);
 }
 
 ManagedCluster open_managed_cluster(const Options& options) {

@@ -6,18 +6,16 @@
 
 #include "cli/launch/node_launcher.h"
 
-// Keeps a directory whose nodes have run from starting as an empty cluster.
+// Starts the nodes of a directory, and keeps a used one from permitting a bootstrap.
 namespace neroli::cli {
 
-// Starts those of `node_ids` that are not running. If nodes of the directory have run before, one
-// without a job store starts only while another node runs, from which it can fetch the jobs.
-// Throws InputError if none does, or if require_one_data_directory does.
+// Starts those of `node_ids` that are not running. Throws like require_one_data_directory.
 // Precondition: the caller holds the lock on the cluster directory.
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
                                                NodeLauncher& launcher,
                                                std::span<const NodeId> node_ids);
 
-// Records that the directory is used if a node runs, also one that systemd has started.
+// Records that the directory is used if a node serves, also one that systemd has started.
 void record_running_nodes(const ManagedCluster& cluster);
 
 // Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
@@ -25,9 +23,9 @@ void record_running_nodes(const ManagedCluster& cluster);
 void check_remote_directory_change(const ManagedCluster& cluster,
                                    const std::string& previous_directory);
 
-// Writes `may_bootstrap` to the directory's cluster.toml, so that neither it nor a later copy lets
-// nodes without data start a second cluster. It only warns of a failure.
-// Precondition: the caller holds the directory's lock.
-void write_bootstrap_permission(const ManagedCluster& cluster, bool may_bootstrap);
+// Writes `may_bootstrap = false` to the directory's cluster.toml, so that neither it nor a later
+// copy lets nodes without data start a second cluster. It only warns of a failure. Precondition:
+// the caller holds the directory's lock.
+void forbid_bootstrap(const ManagedCluster& cluster);
 
 }  // namespace neroli::cli

@@ -147,7 +147,6 @@ void record_foreground_node(const NodeOptions& options) {
     const std::filesystem::path config_file = directory / kClusterConfigFileName;
     const ClusterConfig config = load_cluster_config(config_file);
     if (config.cluster_id != options.config.cluster_id) return;
-    record_cluster_start(directory);
     replace_data_directory(config_file, config.get_node(node.id), data_directory);
   } catch (const InputError& error) {
     spdlog::warn("cannot record `data_dir`, so `cluster up` will refuse the node: {}",
@@ -175,41 +174,20 @@ void record_default_data_directories(const ManagedCluster& cluster,
   }
 }
 
-OtherStore classify_service_directory(std::span<const std::string> names,
-                                      std::uint64_t cluster_id) {
-  if (std::ranges::count(names, "jobs.db") == 0) return OtherStore::kNone;
-  if (std::ranges::count(names, format_cluster_label(cluster_id)) > 0) return OtherStore::kProven;
-  const bool has_label = std::ranges::any_of(
-      names, [](const std::string& name) { return name.starts_with(kClusterLabelPrefix); });
-  return has_label ? OtherStore::kNone : OtherStore::kPossible;
+bool has_service_store(std::span<const std::string> names, std::uint64_t cluster_id) {
+  return std::ranges::count(names, "jobs.db") > 0 &&
+         std::ranges::count(names, format_cluster_label(cluster_id)) > 0;
 }
 
 void require_one_data_directory(const ManagedCluster& cluster, const StoreInventory& inventory) {
-  std::vector<NodeId> proven_ids;
-  std::vector<NodeId> possible_ids;
   for (const NodeId node_id : inventory.stored_ids) require_no_linked_store(cluster, node_id);
   for (const NodeId node_id : inventory.empty_ids) require_no_linked_store(cluster, node_id);
-  for (const auto& [node_id, other_store] : inventory.other_stores) {
-    if (other_store == OtherStore::kProven) proven_ids.push_back(node_id);
-    if (other_store == OtherStore::kPossible && cluster.settings.has_started != false &&
-        cluster.config.get_node(node_id).data_directory.empty()) {
-      possible_ids.push_back(node_id);
-    }
-  }
-  const std::string config_file = cluster.directory / kClusterConfigFileName;
-  if (!proven_ids.empty()) {
-    throw InputError(fmt::format(
-        "node {} has a job store of systemd in {}/ID, which is not its data directory. Start the "
-        "services instead, or set that `data_dir` in {}. If that store is obsolete, move it away",
-        fmt::join(proven_ids, ", "), kServiceStateDirectory, config_file));
-  }
-  if (!possible_ids.empty()) {
-    throw InputError(fmt::format(
-        "node {} has no `data_dir` in {}, and may have run with another directory than node-ID: "
-        "{}/ID under systemd, or the --data-dir of `neroli node`. Start it that way, or set "
-        "`data_dir` to the directory that it used last, such as \"node-{}\"",
-        fmt::join(possible_ids, ", "), config_file, kServiceStateDirectory, possible_ids.front()));
-  }
+  if (inventory.service_ids.empty()) return;
+  throw InputError(fmt::format(
+      "node {} has a job store of systemd in {}/ID, which is not its data directory. Start the "
+      "services instead, or set that `data_dir` in {}. If that store is obsolete, move it away",
+      fmt::join(inventory.service_ids, ", "), kServiceStateDirectory,
+      (cluster.directory / kClusterConfigFileName).string()));
 }
 
 }  // namespace neroli::cli

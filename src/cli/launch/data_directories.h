@@ -28,13 +28,12 @@ void record_foreground_node(const NodeOptions& options);
 void record_default_data_directories(const ManagedCluster& cluster,
                                      std::span<const NodeId> node_ids);
 
-// Returns what the file `names` of a node's directory under kServiceStateDirectory show. A service
-// of a release before 0.5.0 has no label, so the caller adds the first two words of a readable
-// `identity` file, joined by a hyphen.
-OtherStore classify_service_directory(std::span<const std::string> names, std::uint64_t cluster_id);
+// Returns true if the file `names` of a node's directory under kServiceStateDirectory show a job
+// store of the cluster. A service of a release before 0.5.0 has no label, so the caller adds the
+// first two words of a readable `identity` file, joined by a hyphen.
+bool has_service_store(std::span<const std::string> names, std::uint64_t cluster_id);
 
-// Throws InputError if a node of `inventory` has a job store outside its data directory, or may
-// have one and has no `data_dir`.
+// Throws InputError if a node of `inventory` has a job store outside its data directory.
 void require_one_data_directory(const ManagedCluster& cluster, const StoreInventory& inventory);
 
 }  // namespace neroli::cli

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
-#include <utility>
 
 #include "base/errors.h"
 #include "cli/files.h"
@@ -24,10 +23,9 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
     auto settings = json.get<LaunchSettings>();
     settings.hosts = json.value("hosts", settings.hosts);
     settings.is_host_copy = json.value("is_host_copy", false);
-    settings.records_start = json.contains("has_started");
-    if (settings.records_start && !json.at("has_started").is_null()) {
-      settings.has_started = json.at("has_started").get<bool>();
-    }
+    settings.is_new = json.value("is_new", false);
+    settings.requests_bootstrap =
+        !settings.is_host_copy && json.value("has_started", nlohmann::json()) == false;
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
@@ -38,8 +36,8 @@ std::string format_launch_settings(const LaunchSettings& settings) {
   nlohmann::json json = settings;
   if (!settings.hosts.empty()) json["hosts"] = settings.hosts;
   if (settings.is_host_copy) json["is_host_copy"] = true;
-  if (settings.records_start) json["has_started"] = nullptr;
-  if (settings.has_started) json["has_started"] = *settings.has_started;
+  if (settings.is_new) json["is_new"] = true;
+  if (settings.requests_bootstrap) json["has_started"] = false;
   return json.dump(2) + "\n";
 }
 
@@ -58,9 +56,9 @@ void try_save_launch_settings(const std::filesystem::path& directory,
 
 void record_cluster_start(const std::filesystem::path& directory) {
   LaunchSettings settings = load_launch_settings(directory);
-  if (std::exchange(settings.has_started, true) != true) {
-    try_save_launch_settings(directory, settings);
-  }
+  if (!settings.is_new && !settings.requests_bootstrap) return;
+  settings.is_new = settings.requests_bootstrap = false;
+  try_save_launch_settings(directory, settings);
 }
 
 }  // namespace neroli::cli

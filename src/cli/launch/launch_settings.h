@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,11 +18,11 @@ struct LaunchSettings {
   std::string remote_directory;                  // Empty: neroli-CLUSTER_ID in the home directory.
   std::map<std::string, std::string> ssh_users;  // By host.
   std::vector<std::string> hosts;  // By node ID, as cluster.toml had them at the last command.
-  // True once a node has run, and false if the operator says that none has. Unknown (null) in a new
-  // directory, whose nodes other programs can start.
-  std::optional<bool> has_started;
-  bool is_host_copy = false;   // The ssh launcher has written this directory, and overwrites it.
-  bool records_start = false;  // Releases before 0.4.1 do not write has_started.
+  // `cluster init` has written the directory, and no command has seen its cluster serve.
+  bool is_new = false;
+  // The operator has set `"has_started": false`, which makes the next `up` run `cluster bootstrap`.
+  bool requests_bootstrap = false;
+  bool is_host_copy = false;  // The ssh launcher has written this directory, and overwrites it.
 };
 
 inline constexpr const char* kLaunchSettingsFileName = "launch.json";
@@ -40,7 +39,7 @@ void save_launch_settings(const std::filesystem::path& directory, const LaunchSe
 void try_save_launch_settings(const std::filesystem::path& directory,
                               const LaunchSettings& settings);
 
-// Sets has_started, with try_save_launch_settings.
+// Clears is_new and requests_bootstrap, with try_save_launch_settings.
 void record_cluster_start(const std::filesystem::path& directory);
 
 }  // namespace neroli::cli

@@ -19,6 +19,7 @@
 #include "cli/launch/start_space.h"
 #include "cli/process.h"
 #include "node/data_directory.h"
+#include "node/epoch_marker.h"
 #include "node/node_options.h"
 #include "storage/file_descriptor.h"
 
@@ -59,7 +60,7 @@ class LocalLauncher final : public NodeLauncher {
   StoreInventory inspect_stores(std::span<const NodeId> node_ids) override {
     StoreInventory inventory;
     for (const NodeId node_id : node_ids) {
-      inventory.other_stores[node_id] = find_other_store(node_id);
+      if (has_other_store(node_id)) inventory.service_ids.push_back(node_id);
       const std::filesystem::path path = get_data_path(node_id) / "jobs.db";
       try {
         const bool has_store = is_regular_file(path) && file_size(path) > 0;
@@ -70,6 +71,10 @@ class LocalLauncher final : public NodeLauncher {
       }
     }
     return inventory;
+  }
+
+  std::uint32_t find_marker_epoch() override {
+    return read_marker_epoch(cluster_.directory, cluster_.config.cluster_id);
   }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
@@ -129,8 +134,7 @@ class LocalLauncher final : public NodeLauncher {
     std::vector<LaunchFailure> failures;
     for (const NodeId node_id : node_ids) {
       try {
-        const std::filesystem::path path = get_data_path(node_id);
-        if (is_directory(path)) write_file_durably(path / kRemovalMarkerName, "", 0644);
+        write_removal_marker(get_data_path(node_id), cluster_.config.cluster_id, node_id);
       } catch (const std::runtime_error& error) {
         failures.push_back(fmt::format("node {}: {}", node_id, error.what()));
       }
@@ -169,22 +173,18 @@ class LocalLauncher final : public NodeLauncher {
     return cluster_.directory / get_data_directory(cluster_.config.get_node(node_id));
   }
 
-  [[nodiscard]] OtherStore find_other_store(NodeId node_id) const {
+  [[nodiscard]] bool has_other_store(NodeId node_id) const {
     std::error_code error;
-    const OtherStore marked_store =
-        exists(cluster_.get_node_path(node_id, kLegacyJobMarkerSuffix), error)
-            ? OtherStore::kPossible
-            : OtherStore::kNone;
     const std::filesystem::path directory = fmt::format("{}/{}", kServiceStateDirectory, node_id);
-    if (!is_directory(directory, error) || equivalent(directory, get_data_path(node_id), error)) {
-      return marked_store;
+    if (!is_directory(directory, error) || equivalent(directory, get_data_path(node_id), error) ||
+        access(directory.c_str(), R_OK) != 0) {
+      return false;
     }
-    if (access(directory.c_str(), R_OK) != 0) return OtherStore::kPossible;
     std::vector<std::string> names = list_directory_names(directory);
     if (std::string key, id; std::ifstream(directory / "identity") >> key >> id) {
       names.push_back(fmt::format("{}-{}", key, id));
     }
-    return std::max(marked_store, classify_service_directory(names, cluster_.config.cluster_id));
+    return has_service_store(names, cluster_.config.cluster_id);
   }
 
   // Also true for a process of another machine or PID namespace.

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -25,17 +24,11 @@ using LaunchFailure = std::string;
 // Part of the failure of reload_nodes for a node of a release before 0.4.0, also over ssh.
 inline constexpr std::string_view kCannotReloadMessage = "cannot reload credentials";
 
-// Whether a node has a job store outside its data directory. The values ascend in certainty.
-enum class OtherStore : std::uint8_t { kNone, kPossible, kProven };
-
-// Release 0.4.1 wrote node-ID with this suffix instead of `data_dir`.
-inline constexpr std::string_view kLegacyJobMarkerSuffix = ".has-jobs";
-
 // A node whose host or directory has failed is in neither list.
 struct StoreInventory {
   std::vector<NodeId> stored_ids;  // These nodes have a job store.
   std::vector<NodeId> empty_ids;
-  std::map<NodeId, OtherStore> other_stores;
+  std::vector<NodeId> service_ids;  // These have one of systemd outside their data directory.
   std::vector<LaunchFailure> failures;
 };
 
@@ -45,11 +38,13 @@ class NodeLauncher {
   virtual ~NodeLauncher() = default;
   // Changes nothing. Throws InputError if it finds directories of another cluster, and no store.
   virtual StoreInventory inspect_stores(std::span<const NodeId> node_ids) = 0;
+  // Returns the highest epoch of the epoch markers on those hosts that answer, or 0.
+  virtual std::uint32_t find_marker_epoch() = 0;
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.
   virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
-  // Writes the removal marker to each node's data directory, if that exists.
+  // Writes the removal marker to each node's data directory, if that has the node's identity.
   virtual std::vector<LaunchFailure> mark_removed_nodes(std::span<const NodeId> node_ids) = 0;
   // Sends SIGHUP to each node that it started, once its host has the directory's credentials, and
   // returns when the node has loaded them or has failed to.

@@ -9,6 +9,8 @@
 #include "cli/launch/node_processes.h"
 #include "cli/process.h"
 #include "node/cluster_config.h"
+#include "node/data_directory.h"
+#include "node/epoch_marker.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
@@ -18,20 +20,19 @@ namespace {
 constexpr std::string_view kListingPrefix = "neroli-node";
 constexpr std::string_view kStorePrefix = "neroli-store";
 constexpr std::string_view kOtherFilesPrefix = "neroli-other";
+constexpr std::string_view kMarkerPrefix = "neroli-marker";
 
 // Prints kStorePrefix/ID for a job store in the node's data directory, and kOtherFilesPrefix/ID/
-// NAME/NAME... for another directory of the node. One that cannot be listed counts as `jobs.db`.
+// NAME/NAME... for the directory of its service.
 std::string format_store_listing(const std::string& host_directory, const ClusterConfig& config,
                                  std::span<const NodeId> node_ids) {
   std::string script = fmt::format(
       R"sh(host={0}; list_stores() {{ service={1}/$1; )sh"
       R"sh(if test -s "$2/jobs.db"; then printf '\n{2}/%s\n' $1; fi; )sh"
-      R"sh(if test -e "$host/node-$1{4}"; then printf '\n{3}/%s/jobs.db\n' $1; fi; )sh"
       R"sh(if test -d $service && ! test $service -ef "$2"; then printf '\n{3}/%s/%s\n' $1 )sh"
-      R"sh("$( (ls $service || echo jobs.db; read -r key id rest <$service/identity || :; )sh"
+      R"sh("$( (ls $service || :; read -r key id rest <$service/identity || :; )sh"
       R"sh(echo "$key-$id") 2>/dev/null | tr '\n' /)"; fi; }}; )sh",
-      quote_for_shell(host_directory), kServiceStateDirectory, kStorePrefix, kOtherFilesPrefix,
-      kLegacyJobMarkerSuffix);
+      quote_for_shell(host_directory), kServiceStateDirectory, kStorePrefix, kOtherFilesPrefix);
   for (const NodeId node_id : node_ids) {
     const std::filesystem::path directory = get_data_directory(config.get_node(node_id));
     script +=
@@ -41,15 +42,46 @@ std::string format_store_listing(const std::string& host_directory, const Cluste
   return script;
 }
 
+// Returns the branches of a `case` on HOST/node-ID that set `data` to a data directory of another
+// name.
+std::string format_data_directory_cases(const ClusterConfig& config,
+                                        std::span<const NodeId> node_ids) {
+  std::string script;
+  for (const NodeId node_id : node_ids) {
+    const std::string directory = get_movable_data_directory(config.get_node(node_id));
+    if (directory.empty() || directory == fmt::format("node-{}", node_id)) continue;
+    script +=
+        fmt::format("*/node-{}) data=${{node%/*}}/{};; ", node_id, quote_for_shell(directory));
+  }
+  return script;
+}
+
 }  // namespace
 
+std::filesystem::path get_movable_data_directory(const NodeConfig& node) {
+  const std::filesystem::path path =
+      (get_data_directory(node) / "").lexically_normal().parent_path();
+  return path.empty() || path.is_absolute() || *path.begin() == ".." ? "" : path;
+}
+
+std::string format_identity_test(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                                 NodeId node_id) {
+  return fmt::format("grep -qsxF '{0}' -- {1}/identity {1}/identity.copy",
+                     format_directory_identity(cluster_id, node_id),
+                     quote_for_shell(directory.string()));
+}
+
+// An epoch marker is kMarkerPrefix/NAME.
 // Each further line is kListingPrefix/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if
 // either identity file or the process's environment names the cluster, and else `other` or `none`.
-// A node can have two equal lines.
+// A node can have several equal lines.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
                                   const ClusterConfig& config, std::span<const NodeId> node_ids) {
   return fmt::format(
-      R"({6}test -e {0} || exit 0; cd -- {0}; for node in */node-*; do node=${{node%.pid}}; )"
+      R"({6}test -e {0} || exit 0; cd -- {0}; for file in */resize-{5}-*; do )"
+      R"(printf '\n{7}/%s\n' "${{file#*/}}"; done; )"
+      R"(for node in */node-*; do case $node in *.pid|*.log) node=${{node%.*}};; esac; )"
+      R"(case $node in {8}*) data=$node;; esac; )"
       R"(pid=0; store=0; owner=none; )"
       R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; )"
       R"(test "/proc/$pid/fd/3" -ef "$node.pid" || pid=0; )"
@@ -58,19 +90,20 @@ std::string format_listing_script(const std::string& remote_directory, const std
       R"(grep -qiF -e "$host:" -e "$host]:" -- "$host/cluster.toml" || continue; fi; )"
       R"(if test -e "$node.pid"; then flock -nsE 75 "$node.pid" true || test $? -ne 75 || continue; )"
       R"(fi;; esac; )"
-      R"(if test -s "$node/jobs.db"; then store=1; fi; )"
-      R"(for file in "$node/identity" "$node/identity.copy"; do test -s "$file" || continue; )"
+      R"(if test -s "$data/jobs.db"; then store=1; fi; )"
+      R"(for file in "$data/identity" "$data/identity.copy"; do test -s "$file" || continue; )"
       R"(identity=; read -r identity <"$file" || :; case $identity in )"
       R"("cluster {5} "*) owner=own; break;; "cluster "*) owner=other;; esac; done; )"
       R"(if test $owner = none && test "$pid" -gt 0; then )"
       R"(case $(grep -sz ^{1}= /proc/$pid/environ | tr -d '\0') in )"
       R"({1}={5}/*) owner=own;; ?*) owner=other;; esac; fi; )"
-      R"(if test -d "$node" || test "$pid" -gt 0; then )"
+      R"(if test -d "$data" || test "$pid" -gt 0; then )"
       R"(printf '\n{2}/%s/%s/%s/%s\n' "$node" "$pid" "$store" "$owner"; fi; done)",
       quote_for_shell(remote_directory), kLaunchedNodeVariable, kListingPrefix,
       quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
       format_cluster_id(config.cluster_id),
-      format_store_listing(remote_directory + "/" + host, config, node_ids));
+      format_store_listing(remote_directory + "/" + host, config, node_ids), kMarkerPrefix,
+      format_data_directory_cases(config, node_ids));
 }
 
 // Each argument is PROCESS_ID/HOST/node-ID.pid, or PROCESS_ID/ for an orphan. The last thread of a
@@ -122,10 +155,11 @@ RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory,
       if (fields[0] == kStorePrefix) stored_ids_.insert(static_cast<NodeId>(*id));
       if (fields[0] == kOtherFilesPrefix) {
         const std::vector<std::string> names(fields.begin() + 2, fields.end());
-        OtherStore& other_store = other_stores_[static_cast<NodeId>(*id)];
-        other_store = std::max(other_store, classify_service_directory(names, cluster_id));
+        if (has_service_store(names, cluster_id)) service_ids_.insert(static_cast<NodeId>(*id));
       }
     }
+    if (fields.size() == 2 && fields[0] == kMarkerPrefix)
+      marker_epoch_ = std::max(marker_epoch_, parse_marker_epoch(fields[1], cluster_id));
     if (fields.size() != 6 || fields[0] != kListingPrefix) continue;
     const std::optional<std::int64_t> node_id =
         parse_integer(fields[2].substr(fields[2].find('-') + 1));
@@ -162,21 +196,21 @@ const RemoteNode* RemoteNodes::find_node(NodeId node_id) const {
     previous_hosts.push_back(node.host);
   }
   if (previous_hosts.size() > 1) {
-    throw HostError(
-        fmt::format("{0} has node-{1} under each of {2}: move the current one to {0}/{3}/node-{1}",
-                    remote_directory_, node_id, fmt::join(previous_hosts, ", "), host_));
+    throw HostError(fmt::format(
+        "{0} has node-{1} under each of {2}: move its current data directory to {0}/{3}/",
+        remote_directory_, node_id, fmt::join(previous_hosts, ", "), host_));
   }
   return previous_node;
 }
 
 void RemoteNodes::add_to_inventory(const NodeConfig& node, StoreInventory& inventory) const {
-  // A start moves node-ID from under a previous host name.
+  // A start moves the data directory from under a previous host name.
   const RemoteNode* const remote_node = find_node(node.id);
-  const bool has_store = stored_ids_.contains(node.id) ||
-                         (remote_node != nullptr && remote_node->has_store &&
-                          get_data_directory(node) == fmt::format("node-{}", node.id));
+  const bool has_store =
+      stored_ids_.contains(node.id) || (remote_node != nullptr && remote_node->has_store &&
+                                        !get_movable_data_directory(node).empty());
   (has_store ? inventory.stored_ids : inventory.empty_ids).push_back(node.id);
-  if (other_stores_.contains(node.id)) inventory.other_stores[node.id] = other_stores_.at(node.id);
+  if (service_ids_.contains(node.id)) inventory.service_ids.push_back(node.id);
 }
 
 std::vector<RemoteNode> RemoteNodes::list_running_nodes(std::span<const NodeId> node_ids) const {

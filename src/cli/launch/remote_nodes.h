@@ -3,7 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <map>
+#include <filesystem>
 #include <set>
 #include <span>
 #include <stdexcept>
@@ -21,13 +21,21 @@ class HostError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The data directory or the process of REMOTE_DIRECTORY/HOST/node-ID.
+// The data directory or the process of a node in REMOTE_DIRECTORY/HOST.
 struct RemoteNode {
   std::string host;  // The node's host in cluster.toml at its last start.
   NodeId id = 0;
-  pid_t process_id = 0;  // 0: it does not run on this machine.
-  bool has_store = false;
+  pid_t process_id = 0;    // 0: it does not run on this machine.
+  bool has_store = false;  // In its data directory under `host`.
 };
+
+// Returns the node's data directory if it is inside the directory of its host, and so moves when
+// the host's name changes. Otherwise returns an empty path.
+std::filesystem::path get_movable_data_directory(const NodeConfig& node);
+
+// Returns a shell command that succeeds if `directory` has the identity of the node.
+std::string format_identity_test(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                                 NodeId node_id);
 
 // Returns a shell script that prints the listing for RemoteNodes, and changes nothing. It omits a
 // directory of `node_ids` under another name than `host` that a process of another machine uses,
@@ -53,6 +61,9 @@ class RemoteNodes {
   // Throws HostError if it has.
   void require_own_directory() const;
 
+  // Returns the highest epoch of the cluster's epoch markers, or 0.
+  [[nodiscard]] std::uint32_t get_marker_epoch() const { return marker_epoch_; }
+
   // Returns the node under the host's own name, or else under a previous one, or null. Throws
   // HostError if several previous names have it.
   [[nodiscard]] const RemoteNode* find_node(NodeId node_id) const;
@@ -67,7 +78,8 @@ class RemoteNodes {
   std::string host_;
   std::vector<RemoteNode> nodes_;
   std::set<NodeId> stored_ids_;  // These have a job store in their `data_dir`.
-  std::map<NodeId, OtherStore> other_stores_;
+  std::set<NodeId> service_ids_;
+  std::uint32_t marker_epoch_ = 0;
   bool has_other_cluster_ = false;
 };
 

@@ -75,15 +75,23 @@ class SshLauncher final : public NodeLauncher {
     }
     std::ranges::sort(inventory.stored_ids);
     std::ranges::sort(inventory.empty_ids);
+    std::ranges::sort(inventory.service_ids);
     return inventory;
+  }
+
+  std::uint32_t find_marker_epoch() override {
+    std::uint32_t epoch = 0;
+    visit_hosts(cluster_.config.list_ids(), [&](const HostNodes& nodes) {
+      const std::lock_guard lock(mutex_);
+      epoch = std::max(epoch, nodes.remote_nodes.get_marker_epoch());
+    });
+    return epoch;
   }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
-    // Only this machine can tell whether a node may start without a job store, and it has done so.
     LaunchSettings remote_settings;
-    remote_settings.has_started = false;
     remote_settings.is_host_copy = true;
     const std::string settings_script = fmt::format(
         "echo {0} >.staging/{1}; mv -f .staging/{1} {1}; ",
@@ -96,8 +104,12 @@ class SshLauncher final : public NodeLauncher {
         const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
         if (node == nullptr || node->host == nodes.host) continue;
         require_current_address(*node, nodes.host);
-        script +=
-            fmt::format("mv -T ../{1}/node-{0} node-{0}; ", node_id, quote_for_shell(node->host));
+        const std::filesystem::path directory =
+            get_movable_data_directory(cluster_.config.get_node(node_id));
+        if (directory.empty()) continue;
+        script += fmt::format("mkdir -p -- {2}; mv -T -- ../{1}/{0} {0}; ",
+                              quote_for_shell(directory.string()), quote_for_shell(node->host),
+                              quote_for_shell(("." / directory).parent_path().string()));
       }
       copy_files_and_run(nodes.host, script + format_cluster_command(arguments, nodes.node_ids),
                          format_space_script(nodes));
@@ -135,8 +147,9 @@ class SshLauncher final : public NodeLauncher {
         const std::filesystem::path directory =
             std::filesystem::path(get_remote_directory()) / nodes.host /
             get_data_directory(cluster_.config.get_node(node_id));
-        script += fmt::format("if test -d {0}; then touch -- {0}/{1}; sync -- {0}; fi; ",
-                              quote_for_shell(directory.string()), kRemovalMarkerName);
+        script += fmt::format("if {2}; then touch -- {0}/{1}; sync -- {0}; fi; ",
+                              quote_for_shell(directory.string()), kRemovalMarkerName,
+                              format_identity_test(directory, cluster_.config.cluster_id, node_id));
       }
       run_script(nodes.host, script, kListTimeout);
     });
@@ -164,13 +177,13 @@ class SshLauncher final : public NodeLauncher {
     std::string script;
     for (const NodeId node_id : nodes.node_ids) {
       if (!nodes.remote_nodes.list_running_nodes({&node_id, 1}).empty()) continue;
+      const std::filesystem::path directory = get_data_directory(cluster_.config.get_node(node_id));
       script += fmt::format(
-          R"sh(if test "$(stat -Lc %d -- {0} 2>/dev/null)" = "$(stat -c %d .)" && )sh"
+          R"sh(if {2} && test "$(stat -Lc %d -- {0} 2>/dev/null)" = "$(stat -c %d .)" && )sh"
           R"sh(test "$(df -k --output=avail . | tail -n 1)" -lt {1}; then )sh"
           R"sh(rm -f -- {0}/[0-9a-f]*-*.log {0}/.temporary-*; fi; )sh",
-          quote_for_shell(
-              (get_data_directory(cluster_.config.get_node(node_id)) / "positions").string()),
-          min_kibibytes);
+          quote_for_shell((directory / "positions").string()), min_kibibytes,
+          format_identity_test(directory, cluster_.config.cluster_id, node_id));
     }
     return script;
   }

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "cluster/replication/replica_query.h"
+#include "jobs/awaited_nodes.h"
 
 namespace neroli {
 namespace {
@@ -68,10 +69,12 @@ bool CatchUp::is_fenced() const {
                                      context_.environment.clock->get_time() < fence_end_time_);
 }
 
-void CatchUp::recover_without_nodes(std::set<NodeId> node_ids, bool /*may_bootstrap*/) {
+void CatchUp::recover_without_nodes(std::set<NodeId> node_ids, bool may_bootstrap) {
   if (context_.replica.is_caught_up()) return;
-  spdlog::warn("the operator has ended the wait for node {}", fmt::join(node_ids, ", "));
-  omitted_ids_ = std::move(node_ids);
+  spdlog::warn("the operator has ended the wait: without=[{}] may_bootstrap={}",
+               fmt::join(node_ids, ", "), may_bootstrap);
+  context_.metrics.has_empty_majority = false;
+  recovery_ = Recovery{std::move(node_ids), may_bootstrap};
   recovery_deadline_ = context_.environment.clock->get_time() + kRecoveryTimeout;
 }
 
@@ -89,7 +92,10 @@ void CatchUp::update_attempt() {
   }
   if (replica.is_caught_up() || !replica.is_writable()) return majority_time_.reset();
   const std::size_t live_count = membership_.list_nodes(NodeState::kLive).size();
-  if (!membership_.has_quorum(NodeState::kLive)) return majority_time_.reset();
+  if (!membership_.has_quorum(NodeState::kLive)) {
+    context_.metrics.has_empty_majority = false;
+    return majority_time_.reset();
+  }
   if (!majority_time_) {
     majority_time_ = environment.clock->get_time();
     absent_node_timer_ =
@@ -121,8 +127,7 @@ void CatchUp::start_attempt() {
 void CatchUp::request_replica_query() {
   const NodeId self = context_.environment.node_id;
   const bool has_waited = has_waited_for_absent_nodes();
-  if (context_.environment.clock->get_time() < recovery_deadline_)
-    attempt_->omitted_ids = omitted_ids_;
+  if (context_.environment.clock->get_time() < recovery_deadline_) attempt_->recovery = recovery_;
   BootTable own_record;
   own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
   wire::RecordRequest request;
@@ -176,17 +181,7 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_o
         .has_offered_boot_record = replica.has_boot_record(),
         .has_complete_history = replica.has_complete_history(),
         .is_empty = replica.is_empty(),
-        .has_job_records = replica.get_index().get_record_count() > 0,
-        .has_corrupt_store = replica.has_corrupt_store(),
-        .may_bootstrap = context_.environment.may_bootstrap &&
-                         attempt_->configuration->get_phase() == ResizePhase::kStable};
-    if (evidence.is_empty && !context_.environment.may_bootstrap && has_waited_for_absent_nodes() &&
-        !std::exchange(has_logged_empty_start_, true)) {
-      spdlog::warn(
-          "no node that answers has data, and cluster.toml forbids an empty start; if every disk "
-          "is "
-          "lost, remove its line `may_bootstrap = false`, restart the nodes and import a backup");
-    }
+        .is_established = replica.is_established()};
     apply_action(choose_action(evidence, sources, is_merge_complete), sources.size() + 1);
   };
   merge_replicas(context_, replica_query, bind_attempt(count_sources));
@@ -197,6 +192,10 @@ CatchUpAction CatchUp::choose_action(CatchUpEvidence evidence, const ReplicaSumm
   const NodeId self = context_.environment.node_id;
   CatchUpAction action = CatchUpAction::kRetry;
   if (attempt_->configuration->get_epoch() < context_.environment.min_ready_epoch) return action;
+  const std::optional<Recovery>& recovery = attempt_->recovery;
+  const bool is_new_cluster = context_.environment.may_bootstrap &&
+                              attempt_->configuration->get_epoch() == 0 &&
+                              !context_.replica.has_corrupt_store();
   for (const std::vector<NodeId>& voter_ids : attempt_->configuration->get_voter_sets()) {
     ReplicaSummaries voters = sources;
     std::erase_if(voters, [&](const auto& source) {
@@ -208,10 +207,13 @@ CatchUpAction CatchUp::choose_action(CatchUpEvidence evidence, const ReplicaSumm
     evidence.ready_source_count = select_summaries(voters, &ReplicaSummary::is_ready).size();
     evidence.marked_source_count =
         select_summaries(voters, &ReplicaSummary::has_complete_history).size();
+    evidence.established_source_count =
+        select_summaries(voters, &ReplicaSummary::is_established).size();
     evidence.is_recovering =
-        is_merge_complete && std::ranges::all_of(voter_ids, [&](NodeId node) {
-          return node == self || voters.contains(node) || attempt_->omitted_ids.contains(node);
+        recovery && is_merge_complete && std::ranges::all_of(voter_ids, [&](NodeId node) {
+          return node == self || voters.contains(node) || recovery->omitted_ids.contains(node);
         });
+    evidence.may_bootstrap = is_new_cluster || (evidence.is_recovering && recovery->may_bootstrap);
     action = choose_catch_up_action(evidence);
     if (!is_finishing_action(action)) break;
   }
@@ -221,17 +223,12 @@ CatchUpAction CatchUp::choose_action(CatchUpEvidence evidence, const ReplicaSumm
 void CatchUp::apply_action(CatchUpAction action, std::size_t store_count) {
   Replica& replica = context_.replica;
   const auto start_next_attempt = bind_attempt([this](bool /*is_synced*/) { end_attempt(); });
+  const bool has_empty_majority = action == CatchUpAction::kWaitForOperator;
+  if (!std::exchange(context_.metrics.has_empty_majority, has_empty_majority) && has_empty_majority)
+    spdlog::warn("this node waits for the operator{}", format_start_advice({}, has_empty_majority));
   switch (action) {
     case CatchUpAction::kRetry:
-      return schedule_retry();
-    case CatchUpAction::kRefuseNewCluster:
-      if (std::exchange(refused_boot_id_, replica.get_boot_id()) != replica.get_boot_id()) {
-        spdlog::error(
-            "this node has set a damaged job store aside and no node has a job, so it does not "
-            "start an empty cluster; stop the nodes, and either restore a node's data directory "
-            "and start them, or move the files *.corrupt out of every data directory, start them "
-            "and import a backup");
-      }
+    case CatchUpAction::kWaitForOperator:
       return schedule_retry();
     case CatchUpAction::kWriteBootstrapHistoryFlag:
       return replica.write_mark(start_next_attempt);
@@ -257,7 +254,7 @@ void CatchUp::apply_action(CatchUpAction action, std::size_t store_count) {
                  context_.metrics.record_count);
     attempt_.reset();
     retry_delay_ = {};
-    omitted_ids_.clear();
+    recovery_.reset();
     context_.replica.mark_caught_up();
   }));
 }

@@ -29,15 +29,22 @@ class CatchUp {
   // view. Call it whenever the view or the replica's readiness changes.
   void update_attempt();
   // Unless the replica has caught up, the replica queries of the next 30 s need not reach
-  // `node_ids`. That ends with the catch-up, because those nodes can then return and store jobs.
+  // `node_ids`, and the other stores need not be established. That ends with the catch-up, because
+  // those nodes can then return and store jobs.
   void recover_without_nodes(std::set<NodeId> node_ids, bool may_bootstrap);
 
  private:
+  // The arguments of recover_without_nodes.
+  struct Recovery {
+    std::set<NodeId> omitted_ids;
+    bool may_bootstrap = false;
+  };
+
   struct Attempt {
     BootId boot_id = 0;                  // Of the replica.
     ConfigurationPointer configuration;  // Another one has other quorums, and ends the attempt.
     std::optional<NodeId> querier_id;    // Set while the replica query is awaited.
-    std::set<NodeId> omitted_ids;        // By recover_without_nodes.
+    std::optional<Recovery> recovery;
     std::unique_ptr<Timer> timer;
   };
 
@@ -67,11 +74,9 @@ class CatchUp {
   std::optional<TimePoint> majority_time_;  // Since when a majority is live during the catch-up.
   std::unique_ptr<Timer> absent_node_timer_;
   std::optional<BootId> queried_boot_id_;  // Of the replica that last answered for this node ID.
-  std::optional<BootId> refused_boot_id_;  // Under which kRefuseNewCluster was last logged.
-  std::set<NodeId> omitted_ids_;
+  std::optional<Recovery> recovery_;
   TimePoint recovery_deadline_;
   bool has_requested_replica_query_ = false;
-  bool has_logged_empty_start_ = false;
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };

@@ -13,23 +13,23 @@ struct CatchUpEvidence {
   std::size_t source_count = 0;
   std::size_t ready_source_count = 0;
   std::size_t marked_source_count = 0;
+  std::size_t established_source_count = 0;
   // The absent nodes have had time to start, and every node that has answered is merged.
   bool has_waited_for_absent_nodes = false;
-  // The operator has named every other node that is no source in `neroli cluster recover`.
+  // The operator has named every other node that is no source in `cluster recover` or `bootstrap`.
   bool is_recovering = false;
   bool has_offered_boot_record = false;
   bool has_complete_history = false;
   bool is_empty = false;  // The store has neither job records nor boot records.
-  bool has_job_records = false;
-  bool has_corrupt_store = false;
-  bool is_voter = true;  // This node is in the set.
-  bool may_bootstrap = true;
+  bool is_established = false;
+  bool is_voter = true;       // This node is in the set.
+  bool may_bootstrap = true;  // The cluster's files or the operator say that it is new.
 };
 
 enum class CatchUpAction : std::uint8_t {
   kRetry,
-  // The node stays unready: it has set a store aside, and all that remains is a new cluster.
-  kRefuseNewCluster,
+  // The node stays unready: a majority of the stores is not established.
+  kWaitForOperator,
   // The node marks its store and becomes ready.
   kFinishFromReadyNodes,
   kFinishFromAllNodes,

@@ -183,6 +183,7 @@ void RecordServer::answer_summary(const wire::RecordRequest& request, const Send
     wire::RecordReply reply;
     reply.mutable_summary()->set_root_digest(replica.get_index().get_root_digest());
     reply.mutable_summary()->set_has_complete_history(replica.has_complete_history());
+    reply.mutable_summary()->set_is_established(replica.is_established());
     reply.mutable_summary()->set_has_succeeded(has_succeeded && replica.is_writable());
     *reply.mutable_boot_records() = replica.get_boot_table().encode_differences(request_table);
     send_reply(std::move(reply));

@@ -13,8 +13,6 @@ class RecordServer {
   // Registers the handler of GatherService::kRecords.
   RecordServer(RecordContext context, const Membership& membership);
 
-  void handle_view_update() { replica_query_.handle_view_update(); }
-
  private:
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
   void answer_summary(const wire::RecordRequest& request,

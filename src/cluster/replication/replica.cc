@@ -57,6 +57,7 @@ void Replica::finish_load(StoreContents contents) {
   // After the first load, the process itself knows what the store must hold.
   if (!has_index_) state_.has_complete_history = contents.state.has_complete_history;
   if (has_lost_data) state_.has_complete_history = false;
+  state_.is_established = contents.state.is_established || state_.has_complete_history;
   state_.boot_table.merge_table(expected_table);
   state_.capacities = contents.state.capacities;
   set_synced_state(std::move(contents.state));
@@ -140,12 +141,12 @@ void Replica::write_capacities(const std::vector<std::uint64_t>& capacities) {
 }
 
 void Replica::write_mark(SyncCallback callback) {
-  state_.has_complete_history = true;
+  state_.has_complete_history = state_.is_established = true;
   sync_state(std::move(callback));
 }
 
 void Replica::write_boot_record(bool is_bootstrap, SyncCallback callback) {
-  if (is_bootstrap) state_.has_complete_history = true;
+  if (is_bootstrap) state_.has_complete_history = state_.is_established = true;
   const NodeId self = environment_.node_id;
   state_.boot_table.set_record(
       self,
@@ -217,7 +218,10 @@ void Replica::start_write() {
   is_writing_ = true;
   queued_bytes_ = 0;
   const auto update = std::make_shared<StoreUpdate>();
-  if (state_ != synced_state_ || !is_writable()) update->state = state_;
+  // The flag must precede the first records, which would otherwise imply an established store.
+  if (state_ != synced_state_ || !is_writable() ||
+      (!state_.is_established && !queued_records_.empty()))
+    update->state = state_;
   if (state_.has_complete_history)
     update->marked_digests = {index_.get_root_digest(), boot_digest_};
   update->erased_ids = corrupt_ids_;

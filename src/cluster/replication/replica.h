@@ -64,6 +64,8 @@ class Replica {
   [[nodiscard]] bool has_complete_history() const {
     return state_.has_complete_history && synced_state_.has_complete_history;
   }
+  // See ReplicaState::is_established.
+  [[nodiscard]] bool is_established() const { return synced_state_.is_established; }
   // True if the replica has neither job records nor boot records.
   [[nodiscard]] bool is_empty() const;
   // True if the last load has found a damaged store that this node has set aside.

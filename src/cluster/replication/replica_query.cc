@@ -1,7 +1,5 @@
 #include "cluster/replication/replica_query.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -15,19 +13,6 @@ void ReplicaQuery::request_replica_query(NodeId requester_id,
                                          std::function<void(std::string)> reply) {
   waiting_requests_.push_back({requester_id, request, std::move(reply)});
   if (active_requests_.empty()) start_first_round();
-}
-
-void ReplicaQuery::handle_view_update() {
-  const TimePoint now = context_.environment.clock->get_time();
-  for (auto& [node, deadline] : restart_deadlines_)
-    deadline = std::min(deadline, now + kUnreadyNodeRestartTimeout);
-  for (const NodeId node : membership_.list_nodes(NodeState::kLive)) {
-    if (membership_.get_state(node) == NodeState::kReady) {
-      restart_deadlines_.erase(node);
-    } else {
-      restart_deadlines_[node] = TimePoint::max();
-    }
-  }
 }
 
 void ReplicaQuery::start_first_round() {
@@ -52,10 +37,6 @@ void ReplicaQuery::start_first_round() {
                     .timeout = kReplicaQueryRoundTimeout,
                     .is_sufficient = is_sufficient},
                    [this](SummaryResult result) {
-                     ids_without_jobs_.clear();
-                     for (const auto& [node, summary] : result.summaries) {
-                       if (summary.root_digest == kEmptyRootDigest) ids_without_jobs_.insert(node);
-                     }
                      std::erase_if(result.summaries,
                                    [](const auto& entry) { return !entry.second.is_countable; });
                      start_second_round(std::move(result));
@@ -81,37 +62,8 @@ void ReplicaQuery::start_second_round(SummaryResult first_round) {
         });
         const bool is_complete = result.summaries.size() == first_summaries.size();
         if (!is_complete) record_probe("replica_query_source_dropped");
-        finish_replica_query(result, is_complete && !must_wait_for_live_nodes(result));
+        finish_replica_query(result, is_complete);
       });
-}
-
-// If no store of `result` has a job, all jobs can be in a restored store that a live node still
-// opens, loads or salvages. That node is not absent, even during a restart or a short pause.
-// Logs each change of the awaited nodes.
-bool ReplicaQuery::must_wait_for_live_nodes(const SummaryResult& result) {
-  const auto has_jobs = [](const auto& entry) {
-    return entry.second.root_digest != kEmptyRootDigest;
-  };
-  if (std::ranges::any_of(result.summaries, has_jobs) || has_ready_quorum(result.summaries))
-    return false;
-  std::vector<NodeId> awaited_ids = list_all_nodes(context_.environment);
-  const TimePoint now = context_.environment.clock->get_time();
-  // A replica query without boot records makes no node ready, so the bootstrapping nodes' marks are
-  // not delayed.
-  const bool may_any_restart = now < initial_restart_deadline_ && !result.boot_table.is_empty();
-  std::erase_if(awaited_ids, [&](NodeId node) {
-    const bool may_restart =
-        may_any_restart || (restart_deadlines_.contains(node) && now < restart_deadlines_.at(node));
-    return ids_without_jobs_.contains(node) ||
-           (membership_.get_state(node) == NodeState::kDead && !may_restart);
-  });
-  if (std::exchange(logged_awaited_ids_, awaited_ids) != awaited_ids && !awaited_ids.empty()) {
-    spdlog::warn(
-        "no readable job store has a job, so the cluster waits until node {} has loaded its store "
-        "or is stopped",
-        fmt::join(awaited_ids, ", "));
-  }
-  return !awaited_ids.empty();
 }
 
 void ReplicaQuery::finish_replica_query(const SummaryResult& result, bool may_omit_absent_nodes) {

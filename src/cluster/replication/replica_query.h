@@ -3,8 +3,6 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
-#include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,12 +16,6 @@ inline constexpr Duration kReplicaQueryRoundTimeout = std::chrono::seconds(2);
 // How long absent nodes are awaited before a node catches up from marked stores or founds a
 // cluster.
 inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
-// How long stores without jobs wait for a node that has died before it was ready. This is well
-// above the RestartSec of packaging/neroli@.service.
-inline constexpr Duration kUnreadyNodeRestartTimeout = std::chrono::seconds(10);
-// How long they wait for any node after the start of the process, which can follow that node's
-// crash. A majority without jobs is then still ready within 10 s of its start.
-inline constexpr Duration kInitialRestartTimeout = std::chrono::seconds(9);
 
 // Collects the summaries of all replicas for the nodes that catch up. If each asked for itself, the
 // start of a cluster would cost a number of messages that is quadratic in its size.
@@ -40,8 +32,6 @@ class ReplicaQuery {
   // earlier one could miss a record that the requester acknowledged before it lost its disk.
   void request_replica_query(NodeId requester_id, const wire::ReplicaQueryRequest& request,
                              std::function<void(std::string)> reply);
-  // Call it on every node, because any of them can be the next coordinator.
-  void handle_view_update();
 
  private:
   struct Request {
@@ -53,19 +43,12 @@ class ReplicaQuery {
   void start_first_round();
   [[nodiscard]] bool has_ready_quorum(const ReplicaSummaries& summaries) const;
   void start_second_round(SummaryResult first_round);
-  bool must_wait_for_live_nodes(const SummaryResult& result);
   void finish_replica_query(const SummaryResult& result, bool may_omit_absent_nodes);
 
   RecordContext context_;
   const Membership& membership_;
   std::vector<Request> active_requests_;  // Of the replica query in progress.
   std::vector<Request> waiting_requests_;
-  std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
-  // Of each node that was not ready when it was last live. TimePoint::max() while it is live.
-  std::map<NodeId, TimePoint> restart_deadlines_;
-  TimePoint initial_restart_deadline_ =
-      context_.environment.clock->get_time() + kInitialRestartTimeout;
-  std::vector<NodeId> logged_awaited_ids_;
 };
 
 }  // namespace neroli

@@ -62,8 +62,11 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
     if (!reply.has_summary()) return;
     tally->add_reply(node, reply);
     (*summaries)[node] = {get_replica_boot_id(gather_reply.boot_id, reply),
-                          reply.summary().root_digest(), reply.is_ready(),
-                          reply.summary().has_complete_history(), reply.summary().has_succeeded()};
+                          reply.summary().root_digest(),
+                          reply.is_ready(),
+                          reply.summary().has_complete_history(),
+                          reply.summary().has_succeeded(),
+                          reply.summary().is_established()};
   };
   gatherer.gather_replies({.service = GatherService::kRecords,
                            .targets = std::move(request.targets),
@@ -86,15 +89,16 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
 wire::RecordReply encode_summary_result(const SummaryResult& result) {
   wire::RecordReply reply;
   *reply.mutable_boot_records() = result.boot_table.encode_records();
-  std::map<std::tuple<std::uint64_t, bool, bool>, wire::SummaryGroup*> groups;
+  std::map<std::tuple<std::uint64_t, bool, bool, bool>, wire::SummaryGroup*> groups;
   for (const auto& [node, summary] : result.summaries) {
-    wire::SummaryGroup*& group =
-        groups[{summary.root_digest, summary.is_ready, summary.has_complete_history}];
+    wire::SummaryGroup*& group = groups[{summary.root_digest, summary.is_ready,
+                                         summary.has_complete_history, summary.is_established}];
     if (group == nullptr) {
       group = reply.add_groups();
       group->set_root_digest(summary.root_digest);
       group->set_is_ready(summary.is_ready);
       group->set_has_complete_history(summary.has_complete_history);
+      group->set_is_established(summary.is_established);
     }
     group->add_node_ids(node);
     group->add_boot_ids(summary.boot_id);
@@ -106,9 +110,12 @@ SummaryResult decode_summary_result(const wire::RecordReply& reply) {
   SummaryResult result{{}, BootTable().overlay_records(reply.boot_records())};
   for (const wire::SummaryGroup& group : reply.groups()) {
     for (int index = 0; index < std::min(group.node_ids_size(), group.boot_ids_size()); ++index) {
-      result.summaries[group.node_ids(index)] = {group.boot_ids(index), group.root_digest(),
-                                                 group.is_ready(), group.has_complete_history(),
-                                                 true};
+      result.summaries[group.node_ids(index)] = {group.boot_ids(index),
+                                                 group.root_digest(),
+                                                 group.is_ready(),
+                                                 group.has_complete_history(),
+                                                 true,
+                                                 group.is_established()};
     }
   }
   return result;

@@ -20,6 +20,7 @@ struct ReplicaSummary {
   bool has_complete_history = false;
   // False if the replica is superseded, or has failed to sync the request.
   bool is_countable = false;
+  bool is_established = false;
 };
 using ReplicaSummaries = std::map<NodeId, ReplicaSummary>;
 

@@ -26,19 +26,27 @@ std::string encode_replica_state(const ReplicaState& state) {
   wire::ReplicaState message;
   *message.mutable_boot_records() = state.boot_table.encode_records();
   message.mutable_capacities()->Assign(state.capacities.begin(), state.capacities.end());
+  message.set_is_established(state.is_established);
   message.set_checksum(compute_state_checksum(message));
   return message.SerializeAsString();
 }
 
-// Returns no boot records if `bytes` are empty or corrupt.
-ReplicaState decode_replica_state(const std::string& bytes) {
+// Returns no boot records if `bytes` are empty or corrupt. Without the flag `is_established`, a
+// store is established if it has job records, or if it has boot records and was never salvaged.
+ReplicaState decode_replica_state(const std::string& bytes, const StoreContents& contents) {
   auto message = parse_message<wire::ReplicaState>(bytes);
   if (!bytes.empty() && message.checksum() != compute_state_checksum(message)) {
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
-  return {.boot_table = BootTable().overlay_records(message.boot_records()),
-          .capacities = {message.capacities().begin(), message.capacities().end()}};
+  ReplicaState state{.boot_table = BootTable().overlay_records(message.boot_records()),
+                     .capacities = {message.capacities().begin(), message.capacities().end()},
+                     .is_established = message.is_established()};
+  if (!message.has_is_established()) {
+    state.is_established = contents.index.get_record_count() > 0 || !contents.corrupt_ids.empty() ||
+                           (!state.boot_table.is_empty() && !contents.has_corrupt_store);
+  }
+  return state;
 }
 
 // A store matches its note if each of its digests is that of either element.
@@ -82,7 +90,7 @@ StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_byte
     if (record->version.state == RecordState::kSubmitted || id == kConfigurationRecordId)
       contents.unfinished_records.push_back(record);
   });
-  contents.state = decode_replica_state(store.read_replica_state().value_or(""));
+  contents.state = decode_replica_state(store.read_replica_state().value_or(""), contents);
   contents.state.has_complete_history =
       matches_note({contents.index.get_root_digest(), contents.state.boot_table.compute_digest()},
                    store.read_note());
