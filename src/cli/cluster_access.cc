@@ -183,7 +183,8 @@ void warn_of_other_configuration(const ClusterConfig& config,
     print_warning("a resize is unfinished: repeat `cluster resize` unless it is still running");
   } else if (std::ranges::max(statuses, {}, &NodeStatus::epoch).epoch > config.epoch) {
     print_warning(
-        "this cluster.toml predates a resize: get the new one, or repeat `cluster resize`");
+        "this cluster.toml predates a resize: copy the files of the directory that ran it, or "
+        "repeat `cluster resize` if it was interrupted here");
   }
 }
 

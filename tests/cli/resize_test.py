@@ -1,5 +1,6 @@
 """`neroli cluster resize` on local clusters and over ssh, while jobs run."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -214,6 +215,25 @@ class LocalResizeTest(ResizeCase):
         self.start_cluster("main", 1)
         self.assert_other_directory_is_not_marked(("--local", 2), ("--local", 1))
 
+    def test_edited_new_nodes_finish_their_resize(self):
+        self.start_cluster("main", 1)
+        self.run_cluster("resize", "--local", 3, "--no-launch", expected_status=3)
+        text = self.config.read_text().replace("local-1", "rack-2")
+        address = self.read_config()["nodes"][2]["http_address"]
+        self.config.write_text(text.replace(address, address.replace("127.0.0.1", "127.0.0.2")))
+        self.run_cluster("resize", "--local", 3)
+        self.assert_healthy_nodes([0, 1, 2])
+
+    def test_node_starts_while_a_command_holds_the_directory(self):
+        self.start_cluster("main", 1)
+        self.run_cluster("down")
+        descriptor = os.open(self.config.parent, os.O_RDONLY)
+        self.addCleanup(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        process = self.start_process("node", "--id", 0, *NODE_RESOURCES)
+        self.solve_job()
+        self.assertIsNone(process.poll())
+
     def test_invalid_input_changes_nothing(self):
         self.start_cluster("main", 1)
         self.assertIn("--local N", self.run_cluster("resize", expected_status=2).stderr)
@@ -240,6 +260,8 @@ class SshResizeTest(ResizeCase, SshCase):
         self.start_hosts(["127.0.0.1"])
         stale = shutil.copytree(self.config.parent, self.directory / "stale")
         self.run_cluster("resize", "--hosts", self.write_file("hosts", "127.0.0.1\n127.0.0.2\n"))
+        arguments = ("cluster", "resize", "--dir", stale, "--hosts", "hosts")
+        self.assertIn("added node 1", self.run_neroli(*arguments, expected_status=2).stderr)
         commands = ("rotate token secret", "add-token anna", "reload", "restart", "up", "down")
         # Without a running node, only the epoch marker of its host shows the resize.
         for omitted_nodes in ("node 1", "any nodes that it has added"):

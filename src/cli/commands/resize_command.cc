@@ -46,6 +46,21 @@ std::string format_nodes(const ClusterConfig& config, const std::vector<NodeId>&
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+// Only the directory that adds a node knows its `data_dir` and has its certificate. An interrupted
+// command leaves that directory at most one epoch behind, before any new node has started.
+void require_adoptable_nodes(const ClusterConfig& config, const Configuration& configuration) {
+  if (configuration.get_epoch() == config.epoch + 1 &&
+      configuration.get_phase() == ResizePhase::kJoining)
+    return;
+  std::vector<NodeId> unknown_ids = configuration.get_node_ids();
+  std::erase_if(unknown_ids, [&](NodeId id) { return config.find_node(id) != nullptr; });
+  if (unknown_ids.empty()) return;
+  throw InputError(fmt::format(
+      "this cluster.toml predates the resize that added node {}: copy the files of the directory "
+      "that ran it, or those on that node's host",
+      fmt::join(unknown_ids, ", ")));
+}
+
 // Takes a cluster through the phases of a resize. The cluster's configuration is the only state:
 // cluster.toml follows it after each step, so the command can be interrupted anywhere.
 class ResizeCommand {
@@ -112,11 +127,22 @@ class ResizeCommand {
     return std::ranges::equal(new_nodes, target_nodes, {}, get_key, get_key);
   }
 
+  // The cluster identifies a joining node by its first addresses, whatever the file has by now.
+  [[nodiscard]] ConfiguredNode convert_target_node(const NodeConfig& node) const {
+    ConfiguredNode target = convert_node_config(node);
+    const auto known = std::ranges::find(configured_nodes_, node.id, &ConfiguredNode::id);
+    if (node.change == NodeChange::kJoins && known != configured_nodes_.end()) {
+      target.peer_address = known->peer_address;
+      target.http_address = known->http_address;
+    }
+    return target;
+  }
+
   // Returns once the epoch has risen.
   void take_step(const std::vector<NodeConfig>& target_nodes) {
     client::Json body{{"epoch", get_config().epoch}, {"nodes", client::Json::array()}};
     for (const NodeConfig& node : target_nodes)
-      body["nodes"].push_back(encode_node_json(convert_node_config(node)));
+      body["nodes"].push_back(encode_node_json(convert_target_node(node)));
     const ResizePhase phase = get_config().phase;
     if (phase == ResizePhase::kLeaving) has_started_nodes_ = false;  // Another change can follow.
     if (phase == ResizePhase::kJoint ||
@@ -171,7 +197,9 @@ class ResizeCommand {
   // The file's addresses, machines and data directories stay, because the operator can edit them.
   void apply_configuration(const Configuration& configuration) {
     const ClusterConfig& old_config = get_config();
+    configured_nodes_ = configuration.get_nodes();
     if (configuration.get_epoch() <= old_config.epoch) return;
+    require_adoptable_nodes(old_config, configuration);
     ClusterConfig config = old_config;
     config.epoch = configuration.get_epoch();
     config.phase = configuration.get_phase();
@@ -285,6 +313,7 @@ class ResizeCommand {
   const ClusterOptions& options_;
   ManagedCluster cluster_;
   std::vector<std::string> hosts_;
+  std::vector<ConfiguredNode> configured_nodes_;  // Of the last reply.
   std::vector<NodeId> removed_ids_;
   bool has_started_nodes_ = false;
   bool has_changed_ = false;

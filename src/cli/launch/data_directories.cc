@@ -135,8 +135,10 @@ void record_foreground_node(const NodeOptions& options) {
     if (!has_file(label)) write_file_durably(label, "", 0644);
   }
   const std::filesystem::path directory = get_config_directory(options.config_file);
-  const bool replaces_value = !node.data_directory.empty() &&
-                              !is_same_directory(data_directory, directory / node.data_directory);
+  // A start that changes nothing takes no lock, because a resize holds it while it waits for nodes.
+  const bool is_recorded = is_same_directory(data_directory, directory / get_data_directory(node));
+  if (is_recorded && options.config_file.filename() == kClusterConfigFileName) return;
+  const bool replaces_value = !node.data_directory.empty() && !is_recorded;
   const bool is_cluster_directory =
       exists(directory / kLaunchSettingsFileName) && access(directory.c_str(), W_OK) == 0;
   if (!replaces_value && !is_cluster_directory) return;

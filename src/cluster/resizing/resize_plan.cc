@@ -20,7 +20,9 @@ std::vector<ConfiguredNode> combine_nodes(const Configuration& current,
     const ConfiguredNode* const known = current.find_node(node.id);
     const bool is_old = known != nullptr && known->change != NodeChange::kJoins;
     node.change = is_old ? NodeChange::kStays : NodeChange::kJoins;
-    if (!is_old && node.id < current.get_next_node_id() && (known == nullptr || *known != node)) {
+    const bool is_same_node = known != nullptr && known->peer_address == node.peer_address &&
+                              known->http_address == node.http_address;
+    if (!is_old && node.id < current.get_next_node_id() && !is_same_node) {
       throw InputError(fmt::format("node ID {} has been used; the next free one is {}", node.id,
                                    current.get_next_node_id()));
     }
