@@ -1170,7 +1170,7 @@ components:
         has_records: {type: boolean, description: This node's job store has a record. Only for an admin.}
         awaited_node_ids:
           type: array
-          description: The absent nodes, while a running majority is not ready.
+          description: The nodes that are absent or have no working store, while a running majority is not ready.
           items: {type: integer}
         useful_worker_count:
           type: integer

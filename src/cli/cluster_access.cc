@@ -49,11 +49,11 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     }
     status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
     status.has_empty_majority = body.value("has_empty_majority", false);
+    status.awaited_ids = body.value("awaited_node_ids", std::vector<NodeId>{});
     status.has_records = body.value("has_records", false);
     if (status.state == NodeState::kUnhealthy) {
       status.detail = "catching up, or without a majority" +
-                      format_start_advice(body.value("awaited_node_ids", std::vector<NodeId>{}),
-                                          status.has_empty_majority);
+                      format_start_advice(status.awaited_ids, status.has_empty_majority);
     }
     status.epoch = body.value("epoch", std::uint32_t{0});
     for (const client::Json& node : body.value("nodes", client::Json::array()))

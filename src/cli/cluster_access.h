@@ -33,6 +33,8 @@ struct NodeStatus {
   bool has_empty_majority = false;       // It waits for `cluster recover` or `cluster bootstrap`.
   bool has_records = false;
   std::optional<NodeId> coordinator_id;
+  std::vector<NodeId>
+      awaited_ids;  // It waits for these, which are absent or have no working store.
   std::vector<NodeId> configured_ids;  // The nodes of its epoch.
   std::map<NodeId, std::string> worker_addresses;
   std::uint32_t epoch = 0;

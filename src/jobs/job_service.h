@@ -113,8 +113,9 @@ struct JobMetrics {
   std::uint64_t record_count = 0;
   std::uint64_t unfinished_job_count = 0;  // Queued or running anywhere.
   std::uint64_t quarantined_job_count = 0;
-  std::uint64_t running_search_count = 0;  // Driven by this node.
-  bool has_empty_majority = false;         // The catch-up waits for the operator because of it.
+  std::uint64_t running_search_count = 0;    // Driven by this node.
+  bool has_empty_majority = false;           // The catch-up waits for the operator because of it.
+  std::vector<NodeId> missing_source_ids{};  // Those that the last attempt of the catch-up lacked.
   // Counters of this node since its start.
   std::uint64_t jobs_submitted = 0;
   std::uint64_t results_reused = 0;

@@ -212,6 +212,18 @@ TEST_F(CatchUpTest, AbsentNodeThatReturnsEmptyEndsTheWait) {
   expect_wait_for_node_0(id);
 }
 
+TEST_F(CatchUpTest, NodesNameALiveNodeWhoseStoreFailsWrites) {
+  solve_without_node_2_and_stop();
+  cluster_.get_store(0).set_faulty(true);
+  start_after_reboot({0, 1, 2});
+  EXPECT_FALSE(wait_for_health(1, 15s));
+  for (const NodeId node : {0, 1, 2})
+    EXPECT_THAT(cluster_.get_service(node).get_cluster_status().awaited_ids,
+                testing::ElementsAre(0));
+  recover_without_node_0();
+  EXPECT_TRUE(wait_for_health(1, 15s));
+}
+
 TEST_F(CatchUpTest, RecoveryMergesANamedNodeThatReturns) {
   const MemoryRecordStore old_store = cluster_.get_store(1);
   const std::string id = solve_without_node_2_and_stop();

@@ -12,7 +12,8 @@
 namespace neroli::cli {
 namespace {
 
-// Returns the nodes outside `absent_ids`. Throws unless exactly those run, and are a majority.
+// Returns the nodes outside `absent_ids`. Throws unless those run and are a majority, and each
+// other node is absent or has no working store.
 std::vector<NodeId> list_remaining_nodes(const ClusterConfig& config,
                                          const std::vector<NodeStatus>& statuses,
                                          const std::set<NodeId>& absent_ids) {
@@ -26,7 +27,11 @@ std::vector<NodeId> list_remaining_nodes(const ClusterConfig& config,
         absent_ids.size(), statuses.size()));
   }
   for (const NodeStatus& status : statuses) {
-    if (absent_ids.contains(status.id) && status.state != NodeState::kUnreachable)
+    const auto awaits_node = [&](const NodeStatus& other) {
+      return std::ranges::count(other.awaited_ids, status.id) > 0;
+    };
+    if (absent_ids.contains(status.id) && status.state != NodeState::kUnreachable &&
+        std::ranges::none_of(statuses, awaits_node))
       throw InputError(fmt::format("--without {0}: node {0} is running, not absent", status.id));
   }
   for (const NodeStatus& status : statuses) {

@@ -13,8 +13,9 @@ enum class RecoveryKind : std::uint8_t {
 };
 
 // Ends the wait of the running nodes, and returns true once they are healthy. Returns false if they
-// are healthy already. Throws InputError or client::UnavailableError unless exactly the nodes
-// outside `absent_ids` run, are a majority and, for kBootstrap, have no records.
+// are healthy already. Throws InputError or client::UnavailableError unless the nodes
+// outside `absent_ids` run, are a majority and, for kBootstrap, have no records. A node of
+// `absent_ids` may run only if its store does not work.
 bool end_operator_wait(const ClusterConfig& config, const std::set<NodeId>& absent_ids,
                        RecoveryKind kind);
 

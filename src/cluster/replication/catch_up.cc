@@ -29,8 +29,12 @@ std::vector<NodeId> list_awaited_nodes(const RecordContext& context) {
     return {};
   }
   std::vector<NodeId> node_ids = list_all_nodes(context.environment);
-  std::erase_if(node_ids,
-                [&](NodeId node) { return membership.get_state(node) != NodeState::kDead; });
+  std::erase_if(node_ids, [&](NodeId node) {
+    if (node == context.environment.node_id && context.replica.has_index())
+      return context.replica.is_writable();
+    return membership.get_state(node) != NodeState::kDead &&
+           std::ranges::count(context.metrics.missing_source_ids, node) == 0;
+  });
   return node_ids;
 }
 
@@ -168,6 +172,9 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_o
     if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);
     return schedule_retry();
   }
+  std::vector<NodeId>& missing_ids = context_.metrics.missing_source_ids;
+  missing_ids = list_all_nodes(context_.environment);
+  std::erase_if(missing_ids, [&](NodeId node) { return replica_query.summaries.contains(node); });
   const auto count_sources = [=, this](ReplicaSummaries sources) {
     const Replica& replica = context_.replica;
     const bool is_merge_complete = sources.size() == replica_query.summaries.size();
@@ -255,6 +262,7 @@ void CatchUp::apply_action(CatchUpAction action, std::size_t store_count) {
     attempt_.reset();
     retry_delay_ = {};
     recovery_.reset();
+    context_.metrics.missing_source_ids.clear();
     context_.replica.mark_caught_up();
   }));
 }

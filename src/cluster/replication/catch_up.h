@@ -13,7 +13,8 @@
 
 namespace neroli {
 
-// Returns the absent nodes while a live majority has too few ready nodes, and otherwise none.
+// Returns the nodes that are absent, or whose store does not work, while a live majority has too
+// few ready nodes, and otherwise none.
 std::vector<NodeId> list_awaited_nodes(const RecordContext& context);
 
 // Makes this node's replica ready after a start or a reset. Each attempt writes a boot record if
