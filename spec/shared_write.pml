@@ -1,6 +1,6 @@
 /*
  * The results of several submissions of one job in a full mesh (src/cluster/scheduling/scheduler.cc).
- * The submission whose time claims.pml has chosen can store its result before its submitted record
+ * The submission whose record claims.pml has chosen can store its result before its submitted record
  * is committed. Any other commits that record first, and gives its result a higher generation.
  *
  * Property: a committed result is never replaced by that of a submission whose submitted record
