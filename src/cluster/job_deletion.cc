@@ -106,7 +106,7 @@ void JobDeletion::commit_next_tombstones(const OperationPointer& operation) {
       const bool is_job = record && !record->summary.is_solution_record;
       operation->is_deleted.push_back(is_job);
       if (!is_job || !operation->deleted_ids.insert(record->id).second) continue;
-      const Record tombstone = create_tombstone(*record);
+      const Record tombstone = is_tombstone(record) ? record : create_tombstone(*record);
       operation->request.add_tombstones(tombstone->bytes);
       if (!is_tombstone(record)) tombstones.push_back(tombstone);
     }

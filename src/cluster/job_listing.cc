@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "cluster/scheduling/admission.h"
+#include "jobs/tombstone.h"
 
 namespace neroli {
 namespace {
@@ -325,12 +326,15 @@ void JobListing::export_records(const std::string& owner, const std::string& cur
     RecordPage exported{{}, format_next_cursor({}, result.last_key)};
     std::set<JobId> solution_ids;
     for (const Record& record : result.records) {
-      if (!record || (record->summary.is_solution_record && !solution_ids.contains(record->id)))
+      // A job can outrank the tombstones of an earlier claim_version, and keep that of its
+      // solution.
+      if (!record || (record->summary.is_solution_record &&
+                      (!solution_ids.contains(record->id) || is_tombstone(record)))) {
         continue;
+      }
       if (!is_final_state(record->version.state))
         solution_ids.insert(compute_solution_record_id(record->id));
-      exported.records.push_back(
-          format_exported_record(*reset_provenance(record, /*is_imported=*/false)));
+      exported.records.push_back(format_exported_record(*reset_provenance(record)));
     }
     callback(std::move(exported));
   };

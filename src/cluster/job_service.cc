@@ -1,15 +1,13 @@
 #include "cluster/job_service.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
 
 #include "base/check.h"
-#include "base/errors.h"
 #include "cluster/job_deletion.h"
+#include "cluster/job_import.h"
 #include "cluster/job_listing.h"
 #include "cluster/job_waiters.h"
 #include "cluster/owner_access.h"
@@ -17,16 +15,13 @@
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/record_server.h"
 #include "cluster/resizing/resizer.h"
+#include "cluster/scheduling/abandoned_claims.h"
 #include "cluster/scheduling/admission.h"
 #include "cluster/token_revocations.h"
 #include "jobs/configuration_record.h"
-#include "jobs/record_import.h"
 
 namespace neroli {
 namespace {
-
-constexpr Duration kImportCheckTimeout = std::chrono::seconds(3);
-constexpr Duration kImportCheckRetryDelay = std::chrono::milliseconds(100);
 
 // No job has the ID of zeros, which replaces a malformed one.
 std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
@@ -34,50 +29,6 @@ std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
   ids.reserve(job_ids.size());
   for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
   return ids;
-}
-
-// Skips null records.
-std::map<JobId, Record> index_records(const std::vector<Record>& records) {
-  std::map<JobId, Record> records_by_id;
-  for (const Record& record : records) {
-    if (record) records_by_id[record->id] = record;
-  }
-  return records_by_id;
-}
-
-// Returns the records that an import of `records` writes. `stored_records` has this cluster's
-// records of their jobs, and nulls. Throws InputError.
-std::vector<Record> plan_import(const std::vector<Record>& records,
-                                const std::vector<Record>& stored_records) {
-  std::map<JobId, Record> records_by_id = index_records(stored_records);
-  std::vector<Record> new_records;
-  for (const Record& record : records) {
-    Record& current = records_by_id[record->id];
-    const Record& solution = records_by_id[compute_solution_record_id(record->id)];
-    if (Record merged = merge_imported_record(record, current, solution)) {
-      current = new_records.emplace_back(std::move(merged));
-    }
-  }
-  return new_records;
-}
-
-// Returns the jobs in `stored_records` that have failed or are cancelled, and get a result from
-// `new_records`. Throws InputError if a new solution record has another puzzle than its job.
-wire::ImportCheck create_import_check(const std::vector<Record>& new_records,
-                                      const std::vector<Record>& stored_records) {
-  std::map<JobId, Record> records_by_id = index_records(stored_records);
-  wire::ImportCheck check;
-  for (const Record& record : new_records) {
-    if (!is_result_state(record->version.state)) continue;
-    const Record& job = records_by_id[get_owning_job_id(*record)];
-    if (!job || is_final_state(job->version.state)) continue;
-    if (record->summary.is_solution_record) {
-      check_imported_solution(*record, *job);
-    } else {
-      check.add_job_ids(encode_job_id(job->id));
-    }
-  }
-  return check;
 }
 
 class ReplicatedJobService final : public JobService {
@@ -251,26 +202,7 @@ class ReplicatedJobService final : public JobService {
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
-    std::vector<Proposal> reads;
-    std::vector<JobId> job_ids;
-    for (const Record& record : records) {
-      reads.push_back({record->id, nullptr});
-      if (record->summary.is_solution_record) {
-        reads.push_back({get_owning_job_id(*record), nullptr});
-        continue;
-      }
-      job_ids.push_back(record->id);
-      if (record->version.state == RecordState::kComplete &&
-          !is_final_state(replica_.get_stored_version(record->id).state)) {
-        reads.push_back(create_solution_read(record->id));
-      }
-    }
-    const auto on_written = forward_errors<std::monostate>(callback, [=, this](std::monostate) {
-      callback(job_ids.size() - std::ranges::count_if(
-                                    job_ids, std::bind_front(&Replica::is_job_deleted, &replica_)));
-    });
-    check_and_import(records, reads, environment_.clock->get_time() + kImportCheckTimeout,
-                     on_written);
+    import_.import_records(std::move(records), std::move(callback));
   }
 
   void write_records(std::vector<Record> records,
@@ -322,8 +254,9 @@ class ReplicatedJobService final : public JobService {
 
  private:
   void observe_record(const Record& record) {
-    record->id == kConfigurationRecordId ? resizer_.observe_record(*record)
-                                         : scheduler_.observe_record(record, std::nullopt);
+    if (record->id == kConfigurationRecordId) return resizer_.observe_record(*record);
+    abandoned_claims_.observe_record(*record);
+    scheduler_.observe_record(record, std::nullopt);
   }
 
   void handle_readiness_change() {
@@ -350,117 +283,6 @@ class ReplicatedJobService final : public JobService {
             on_records = std::move(on_records)](const std::optional<std::vector<Record>>& records) {
       records ? on_records(*records) : callback(create_unavailable_error(context_));
     };
-  }
-
-  template <typename Callback>
-  void reject_argument(const Callback& callback, std::string message) {
-    timers_.run_after({},
-                      [callback, error = ServiceError{ServiceErrorCode::kInvalidArgument,
-                                                      std::move(message)}] { callback(error); });
-  }
-
-  // A failed or cancelled job can have a searched result that no majority holds yet.
-  // That would replace the imported one, so every node must confirm that it has none.
-  void check_and_import(const std::vector<Record>& records, const std::vector<Proposal>& reads,
-                        TimePoint deadline, const ServiceCallback<std::monostate>& callback) {
-    const auto check_nodes = [=, this](const std::vector<Record>& stored_records) {
-      wire::SchedulerRequest request;
-      try {
-        *request.mutable_import_check() =
-            create_import_check(plan_import(records, stored_records), stored_records);
-      } catch (const InputError& error) {
-        return reject_argument(callback, error.what());
-      }
-      if (request.import_check().job_ids().empty())
-        return claim_and_import(records, stored_records, callback);
-      const JobId job_id = decode_job_id(request.import_check().job_ids(0));
-      const auto handle_replies = [=, this](const GatherReplies& replies) {
-        std::vector<NodeId> node_ids = list_all_nodes(environment_);
-        std::erase_if(node_ids, [&](NodeId node) {
-          return replies.contains(node) &&
-                 parse_message<wire::ImportCheckReply>(replies.at(node).payload).is_accepted();
-        });
-        if (node_ids.empty()) return claim_and_import(records, stored_records, callback);
-        if (environment_.clock->get_time() < deadline) {
-          return timers_.run_after(kImportCheckRetryDelay, [=, this] {
-            check_and_import(records, reads, deadline, callback);
-          });
-        }
-        for (const NodeId node : node_ids)
-          import_refusal_times_[node] = environment_.clock->get_time();
-        reject_import(job_id, node_ids.front(), callback);
-      };
-      if (const std::optional<NodeId> dead_id = find_dead_node())
-        return reject_import(job_id, *dead_id, callback);
-      // A client bisects a refused request. Only its first request waits for an unready node.
-      const TimePoint now = environment_.clock->get_time();
-      for (auto& [node, refusal_time] : import_refusal_times_) {
-        if (membership_.get_state(node) != NodeState::kReady &&
-            now < refusal_time + kImportCheckTimeout) {
-          refusal_time = now;
-          return reject_import(job_id, node, callback);
-        }
-      }
-      gatherer_->gather_replies({GatherService::kScheduler, list_all_nodes(environment_),
-                                 request.SerializeAsString(), kImportCheckTimeout},
-                                handle_replies);
-    };
-    replicator_.commit_proposals(reads, {}, require_majority(callback, check_nodes));
-  }
-
-  [[nodiscard]] std::optional<NodeId> find_dead_node() const {
-    for (const NodeId node : list_all_nodes(environment_)) {
-      if (membership_.get_state(node) == NodeState::kDead) return node;
-    }
-    return std::nullopt;
-  }
-
-  void reject_import(const JobId& job_id, NodeId node,
-                     const ServiceCallback<std::monostate>& callback) {
-    reject_argument(callback,
-                    fmt::format("job {} has failed or is cancelled in this cluster, and node {} "
-                                "may hold its result; repeat the import when all nodes are ready",
-                                format_job_id(job_id), node));
-  }
-
-  // Without the claim, a concurrent submission of a new job would get a second record.
-  void claim_and_import(const std::vector<Record>& records,
-                        const std::vector<Record>& stored_records,
-                        const ServiceCallback<std::monostate>& callback) {
-    std::set<JobId> known_ids;
-    for (const Record& record : stored_records) {
-      if (record) known_ids.insert(record->id);
-    }
-    std::vector<Record> new_records;
-    for (const Record& record : records) {
-      if (!record->summary.is_solution_record && known_ids.insert(record->id).second)
-        new_records.push_back(merge_imported_record(record, nullptr, nullptr));
-    }
-    const auto write_changes = [=, this](std::vector<Record> selected_records) {
-      std::vector<Record> known_records = stored_records;
-      known_records.insert(known_records.end(), selected_records.begin(), selected_records.end());
-      try {
-        std::ranges::move(plan_import(records, known_records),
-                          std::back_inserter(selected_records));
-      } catch (const InputError& error) {
-        return reject_argument(callback, error.what());
-      }
-      // A search can have ended since the read.
-      const auto check_committed = [=, this](const std::vector<Record>& committed_records) {
-        try {
-          plan_import(records, committed_records);
-        } catch (const InputError& error) {
-          return reject_argument(callback, error.what());
-        }
-        callback(std::monostate());
-      };
-      replicator_.write_records(selected_records, {}, require_majority(callback, check_committed));
-    };
-    assignments_.assign_first_drivers(
-        std::move(new_records), [=, this](std::vector<Record> assigned_records) {
-          admission_.get_claims().claim_records(std::move(assigned_records),
-                                                require_majority(callback, write_changes));
-        });
   }
 
   void cancel_records(std::vector<Record> records,
@@ -520,8 +342,9 @@ class ReplicatedJobService final : public JobService {
   JobListing listing_;
   JobDeletion deletion_;
   TokenRevocations revocations_{context_, replicator_};
+  JobImport import_{context_, replicator_, assignments_, admission_.get_claims()};
+  AbandonedClaims abandoned_claims_{context_, replicator_, assignments_, admission_.get_claims()};
   std::map<std::string, std::unique_ptr<JobAccess>> owner_accesses_;
-  std::map<NodeId, TimePoint> import_refusal_times_;  // The latest refusal that each node caused.
 };
 
 }  // namespace

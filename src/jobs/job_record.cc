@@ -70,7 +70,8 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
 // Returns all of a record but its `bytes`.
 StoredRecord derive_metadata(const stored::JobRecord& fields, std::string_view bytes) {
   return {.id = decode_job_id(fields.id()),
-          .version = {static_cast<RecordState>(fields.state()), fields.generation(),
+          .version = {static_cast<std::uint8_t>(fields.claim_version()),
+                      static_cast<RecordState>(fields.state()), fields.generation(),
                       compute_record_digest(bytes)},
           .submitted_at_us = fields.submitted_at_us(),
           .puzzle_hash =
@@ -119,6 +120,10 @@ StoredRecord decode_metadata(const std::string& bytes) {
   if ((fields.state() == 0 && fields.generation() == 0) ||
       fields.state() > static_cast<std::uint32_t>(kHighestRecordState)) {
     throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
+  }
+  if (fields.claim_version() > (fields.state() == 0 ? 0 : kClaimVersion)) {
+    throw CorruptDataError(
+        fmt::format("job record has unknown claim_version={}", fields.claim_version()));
   }
   if (fields.state() != 0 && fields.id().starts_with(kConfigurationIdPrefix))
     throw CorruptDataError("job record has the ID of a configuration");
@@ -241,16 +246,17 @@ stored::JobRecord parse_fields(const StoredRecord& record) {
   return fields;
 }
 
-Record reset_provenance(const Record& record, bool is_imported) {
+Record reset_provenance(const Record& record, bool is_imported, std::uint8_t claim_version) {
   stored::JobRecord fields = parse_fields(*record);
-  if (fields.is_imported() == is_imported && !fields.is_reusable() &&
-      !has_searched_result(record->version)) {
+  if (fields.is_imported() == is_imported && fields.claim_version() == claim_version &&
+      !fields.is_reusable() && !has_searched_result(record->version)) {
     return record;
   }
   if (has_searched_result(record->version))
     fields.set_generation(fields.generation() & ~kSearchedGenerationBit);
   fields.clear_is_reusable();
   fields.set_is_imported(is_imported);
+  fields.set_claim_version(claim_version);
   return encode_record(std::move(fields), record->version.state);
 }
 
@@ -296,6 +302,7 @@ Record merge_record_pair(const Record& first, const Record& second) {
   if (is_tombstone(higher)) return merge_into_tombstone(higher, lower);
   if (get_version(lower).state != RecordState::kComplete ||
       higher->version.state != RecordState::kComplete || lower->version == higher->version ||
+      lower->version.claim_version != higher->version.claim_version ||
       has_searched_result(lower->version) != has_searched_result(higher->version)) {
     return higher;
   }
@@ -339,12 +346,17 @@ Record create_cancellation(const StoredRecord& record, const SearchProgress& pro
   return encode_record(std::move(fields), RecordState::kCancelled);
 }
 
-Record create_claim_record(const JobId& id, std::uint32_t term, std::int64_t submitted_at_us) {
+Record create_claim_record(const JobId& id, std::uint32_t term, std::string_view claimed_bytes) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(id));
   fields.set_generation(term);
-  fields.set_submitted_at_us(submitted_at_us);
+  fields.mutable_claimed_record()->assign(claimed_bytes);
   return encode_record(std::move(fields), RecordState::kAbsent);
+}
+
+Record decode_claimed_record(const StoredRecord& claim) {
+  std::string bytes = std::move(*parse_fields(claim).mutable_claimed_record());
+  return bytes.empty() ? nullptr : decode_record(std::move(bytes));
 }
 
 JobId compute_revocation_record_id(std::string_view token_digest) {
@@ -352,8 +364,11 @@ JobId compute_revocation_record_id(std::string_view token_digest) {
 }
 
 Record create_revocation_record(std::string_view token_digest) {
-  return create_claim_record(compute_revocation_record_id(token_digest), /*term=*/1,
-                             /*submitted_at_us=*/0);
+  return create_claim_record(compute_revocation_record_id(token_digest), /*term=*/1);
+}
+
+JobId compute_result_claim_id(const JobId& job_id) {
+  return compute_sha256("imported_result:" + encode_job_id(job_id));
 }
 
 JobId compute_solution_record_id(const JobId& job_id) {

@@ -57,8 +57,10 @@ Record decode_record(std::string bytes);
 // the result takes the bytes of `row`.
 Record extract_verified_record(StoredRecord& row);
 stored::JobRecord parse_fields(const StoredRecord& record);
-// Returns `record` with the given is_imported, and without is_reusable and kSearchedGenerationBit.
-Record reset_provenance(const Record& record, bool is_imported);
+// Returns `record` with the given fields, and without is_reusable and kSearchedGenerationBit. The
+// defaults are those of an export.
+Record reset_provenance(const Record& record, bool is_imported = false,
+                        std::uint8_t claim_version = 0);
 
 // Returns `record`, or an equivalent one that has each piece label once if it exceeds
 // kMaxRecordBytes. Only release 0.4.0 and earlier wrote such records.
@@ -71,8 +73,8 @@ bool are_equal_puzzles(const std::string& first, const std::string& second);
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
-// their results differ, unless only one has kSearchedGenerationBit. Commutative;
-// either record may be null.
+// their results differ, unless their claim_version or kSearchedGenerationBit differs too.
+// Commutative; either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
 
 // Returns the ID of the job whose result the complete `record` repeats, if there is one.
@@ -83,10 +85,12 @@ Record quarantine_copy(const StoredRecord& record);
 // Returns the cancelled record of the job. One with `progress` outranks one without.
 Record create_cancellation(const StoredRecord& record, const SearchProgress& progress);
 
-// A claim record holds the submission time that a ballot of `term` has proposed for a job that has
-// no record yet. It has the job's ID, so the job's first record replaces it. Precondition: term >
-// 0.
-Record create_claim_record(const JobId& id, std::uint32_t term, std::int64_t submitted_at_us);
+// A claim record holds the first record that a ballot of `term` has proposed for an ID that has no
+// record yet. It has that ID, so the first record replaces it. Precondition: term > 0.
+Record create_claim_record(const JobId& id, std::uint32_t term,
+                           std::string_view claimed_bytes = {});
+// Returns null if the claim record holds no record. Throws CorruptDataError.
+Record decode_claimed_record(const StoredRecord& claim);
 inline bool is_claim_record(const StoredRecord& record) {
   return record.version.state == RecordState::kAbsent;
 }
@@ -95,6 +99,9 @@ inline bool is_claim_record(const StoredRecord& record) {
 // No job has its ID, so nothing replaces it.
 JobId compute_revocation_record_id(std::string_view token_digest);
 Record create_revocation_record(std::string_view token_digest);
+
+// The claim of this ID chooses the result that a failed or cancelled job takes from an import.
+JobId compute_result_claim_id(const JobId& job_id);
 
 // A solution record holds the proven solution of one job. It is complete from its creation and has
 // an ID of its own, so no change of the job's record can replace it.

@@ -15,6 +15,19 @@ JobId get_owning_job_id(const StoredRecord& record) {
                                            : record.id;
 }
 
+JobId get_partner_id(const StoredRecord& record) {
+  return record.summary.is_solution_record ? get_owning_job_id(record)
+                                           : compute_solution_record_id(record.id);
+}
+
+Record create_result_digest_record(const StoredRecord& record) {
+  stored::Outcome outcome = std::move(*parse_fields(record).mutable_outcome());
+  outcome.clear_statistics();
+  return create_claim_record(compute_result_claim_id(record.id), /*term=*/1,
+                             fmt::format("{}:{:x}", static_cast<int>(record.version.state),
+                                         compute_record_digest(outcome.SerializeAsString())));
+}
+
 void check_imported_solution(const StoredRecord& solution, const StoredRecord& job) {
   if (!are_equal_puzzles(parse_fields(solution).canonical_puzzle(),
                          parse_fields(job).canonical_puzzle())) {
@@ -23,16 +36,18 @@ void check_imported_solution(const StoredRecord& solution, const StoredRecord& j
 }
 
 Record merge_imported_record(const Record& imported, const Record& stored,
-                             const Record& stored_solution) {
+                             const Record& stored_partner) {
   const RecordState state = imported->version.state;
   const bool is_solution = imported->summary.is_solution_record;
   // A quarantined solution record shows nothing, but would outrank a searched one.
   if (is_solution && state != RecordState::kComplete) return nullptr;
   if (!stored) {
+    // A searched solution has the claim_version of its job, and must outrank this one.
     return reset_provenance(
-        imported, is_solution || state == RecordState::kFailed || state == RecordState::kCancelled);
+        imported, is_solution || state == RecordState::kFailed || state == RecordState::kCancelled,
+        is_solution && stored_partner ? stored_partner->version.claim_version : kClaimVersion);
   }
-  if (stored->version == imported->version || is_tombstone(stored)) return nullptr;
+  if (is_tombstone(stored)) return nullptr;
   if (is_tombstone(imported)) {
     throw InputError(fmt::format(
         "job {} is deleted in the backup, but exists in this cluster; an import deletes no job",
@@ -69,7 +84,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
     }
     if (stored->submitted_at_us != imported->submitted_at_us) return nullptr;
   }
-  if (const auto solution = find_proven_solution(*stored, stored_solution);
+  if (const auto solution = find_proven_solution(*stored, stored_partner);
       solution && state == RecordState::kComplete) {
     require_agreement(decode_result(fields.outcome().result()).solution == solution,
                       "proven solution");
@@ -79,7 +94,8 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   fields.set_tag(stored_fields.tag());
   fields.set_submitted_by(stored_fields.submitted_by());
   fields.set_priority(stored_fields.priority());
-  return reset_provenance(encode_record(std::move(fields), state), stored_fields.is_imported());
+  return reset_provenance(encode_record(std::move(fields), state), stored_fields.is_imported(),
+                          stored->version.claim_version);
 }
 
 }  // namespace neroli

@@ -14,7 +14,8 @@ namespace neroli {
 
 using JobId = std::array<std::uint8_t, 32>;
 
-// A record only moves up in this order. The values are part of the store format.
+// Within one claim_version, a record only moves up in this order. The values are part of the store
+// format.
 enum class RecordState : std::uint8_t {
   kAbsent = 0,  // Also the state of a claim record.
   kSubmitted = 1,
@@ -35,8 +36,14 @@ constexpr bool is_result_state(RecordState state) {
   return state == RecordState::kComplete || state == RecordState::kQuarantined;
 }
 
+// The records of a job that this release has created or deleted have this claim_version. They all
+// descend from one first record. Those of release 0.5.0 and earlier, and claim records, have 0, so
+// a record that only a minority has stored before an upgrade replaces no later job.
+inline constexpr std::uint8_t kClaimVersion = 1;
+
 // Totally orders the records of one job; merging takes the maximum.
 struct RecordVersion {
+  std::uint8_t claim_version = 0;
   RecordState state = RecordState::kAbsent;
   std::uint32_t generation = 0;  // How often the job was assigned to another driver.
   std::uint64_t digest = 0;      // Of the record's bytes. Also serves as their checksum.

@@ -131,6 +131,7 @@ void validate_metadata(const StoredRecord& record) {
   require_condition(fields.reused_job_id().empty() ||
                         (fields.has_outcome() && fields.reused_job_id().size() == sizeof(JobId)),
                     "source_job_id is not the ID of a reused result");
+  require_condition(fields.claimed_record().empty(), "only a claim can hold another record");
   require_condition(fields.tag().size() <= kMaxTagBytes, "the tag is too long");
   require_condition(fields.max_seconds() >= 0 && fields.max_seconds() <= kMaxSearchSeconds,
                     "max_seconds is not a number from 0 to 1e9");
@@ -164,7 +165,9 @@ Puzzle decode_job_puzzle(const Job& job) {
 void validate_record(const StoredRecord& record) {
   validate_metadata(record);
   if (record.version.state == RecordState::kDeleted) {
-    return require_condition(create_tombstone(record)->bytes == record.bytes,
+    const Record expected = reset_provenance(create_tombstone(record), /*is_imported=*/false,
+                                             record.version.claim_version);
+    return require_condition(expected->bytes == record.bytes,
                              "a deleted job has more than its ID, owner and submission time");
   }
   const Job job = convert_to_job(record);

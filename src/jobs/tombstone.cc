@@ -25,7 +25,9 @@ bool is_quarantined(const RecordVersion& version) {
 }
 
 Record create_tombstone(const StoredRecord& job) {
-  return encode_record(create_tombstone_fields(job.id, job), RecordState::kDeleted);
+  stored::JobRecord fields = create_tombstone_fields(job.id, job);
+  fields.set_claim_version(kClaimVersion);
+  return encode_record(std::move(fields), RecordState::kDeleted);
 }
 
 Record create_paired_tombstone(const StoredRecord& tombstone) {
@@ -34,6 +36,7 @@ Record create_paired_tombstone(const StoredRecord& tombstone) {
       create_tombstone_fields(is_solution ? decode_job_id(parse_fields(tombstone).solved_job_id())
                                           : compute_solution_record_id(tombstone.id),
                               tombstone);
+  fields.set_claim_version(tombstone.version.claim_version);
   if (!is_solution) fields.set_solved_job_id(encode_job_id(tombstone.id));
   return encode_record(std::move(fields), RecordState::kDeleted);
 }

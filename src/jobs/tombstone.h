@@ -14,7 +14,8 @@ inline bool is_tombstone(const Record& record) {
 // Also true for the tombstone of a quarantined record, because copies of its result can exist.
 bool is_quarantined(const RecordVersion& version);
 
-// Precondition: `job` is no solution record.
+// The result outranks the job's records of every claim_version. Precondition: `job` is no solution
+// record.
 Record create_tombstone(const StoredRecord& job);
 // Returns the tombstone of the solution record for that of a job, and conversely.
 Record create_paired_tombstone(const StoredRecord& tombstone);

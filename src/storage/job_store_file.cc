@@ -51,7 +51,9 @@ constexpr std::array kMigrations = {
     // Version 3 would take a claim record for corrupt.
     "CREATE TABLE format_version_4 (unused ANY) STRICT;",
     // Version 4 would take a tombstone, or the puzzle_hash of a record with an owner, for corrupt.
-    "CREATE TABLE format_version_5 (unused ANY) STRICT;"};
+    "CREATE TABLE format_version_5 (unused ANY) STRICT;",
+    // Version 5 would ignore the claim_version of a record.
+    "CREATE TABLE format_version_6 (unused ANY) STRICT;"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);
 

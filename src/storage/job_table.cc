@@ -8,9 +8,13 @@ namespace {
 using sqlite::Row;
 using sqlite::Statement;
 
+// The column `generation` has the claim_version above these bits.
+constexpr int kGenerationBitCount = 32;
+
 StoredRecord read_row(const Row& row) {
   return {.id = decode_job_id(row.get_bytes(0)),
-          .version = {static_cast<RecordState>(row.get_integer(1)),
+          .version = {static_cast<std::uint8_t>(row.get_integer(2) >> kGenerationBitCount),
+                      static_cast<RecordState>(row.get_integer(1)),
                       static_cast<std::uint32_t>(row.get_integer(2)),
                       static_cast<std::uint64_t>(row.get_integer(3))},
           .submitted_at_us = row.get_integer(4),
@@ -38,8 +42,10 @@ JobTable::JobTable(sqlite3* database)
       find_(database, "SELECT * FROM jobs WHERE puzzle_hash = ? AND state = 4 LIMIT 1") {}
 
 void JobTable::write_record(const StoredRecord& record) {
-  write_.run_query([](const Row&) {}, record.id, record.version.state, record.version.generation,
-                   record.version.digest, record.submitted_at_us, record.puzzle_hash, record.bytes);
+  const RecordVersion& version = record.version;
+  write_.run_query([](const Row&) {}, record.id, version.state,
+                   std::int64_t{version.claim_version} << kGenerationBitCount | version.generation,
+                   version.digest, record.submitted_at_us, record.puzzle_hash, record.bytes);
 }
 
 std::optional<StoredRecord> JobTable::read_record(const JobId& id) {

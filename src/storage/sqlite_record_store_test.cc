@@ -85,7 +85,11 @@ std::vector<StoredRecord> list_rows(RecordStore& store) {
 }
 
 StoredRecord create_row(std::uint8_t id, RecordState state, std::int64_t submitted_at_us = 0) {
-  return {{id}, {state, 7, ~std::uint64_t{id}}, submitted_at_us, ~std::uint64_t{0}, {"a\0b", 3}};
+  return {{id},
+          {static_cast<std::uint8_t>(id % 2), state, 7, ~std::uint64_t{id}},
+          submitted_at_us,
+          ~std::uint64_t{0},
+          {"a\0b", 3}};
 }
 
 // Returns a record that matches its digest, so that it can be salvaged.
@@ -778,24 +782,25 @@ TEST_F(SqliteRecordStoreTest, OpensAStoreOfFormatVersion2Whole) {
   open_sqlite_record_store(path_)->write_replica_state("boot records");
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
   execute_sql(
-      "DROP TABLE format_version_5; DROP TABLE format_version_4; DROP TABLE format_version_3; "
-      "PRAGMA user_version = 2");
+      "DROP TABLE format_version_6; DROP TABLE format_version_5; DROP TABLE format_version_4; "
+      "DROP TABLE format_version_3; PRAGMA user_version = 2");
   std::filesystem::remove(get_path("-meta"));
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(store->read_replica_state(), "boot records");
   EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
 }
 
-TEST_F(SqliteRecordStoreTest, MigratesStoresOfFormatVersions3And4InTheDatabaseFile) {
+TEST_F(SqliteRecordStoreTest, MigratesStoresOfFormatVersions3To5InTheDatabaseFile) {
   open_sqlite_record_store(path_)->write_replica_state("boot records");
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
   for (const char* sql :
        {"DROP TABLE format_version_5; DROP TABLE format_version_4; PRAGMA user_version = 3",
-        "DROP TABLE format_version_5; PRAGMA user_version = 4"}) {
+        "DROP TABLE format_version_5; PRAGMA user_version = 4", "PRAGMA user_version = 5"}) {
     SCOPED_TRACE(sql);
+    execute_sql("DROP TABLE format_version_6");
     execute_sql(sql);
     const auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(read_file(path_)[63], 5);  // The low byte of user_version.
+    EXPECT_EQ(read_file(path_)[63], 6);  // The low byte of user_version.
     EXPECT_EQ(store->read_replica_state(), "boot records");
     EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 50)));
     EXPECT_FALSE(store->has_corrupt_files());
@@ -918,10 +923,10 @@ TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
 TEST_F(SqliteRecordStoreTest, WriteOfOnlyClaimsLeavesTheMetadataUnchanged) {
   const auto store = open_sqlite_record_store(path_);
   store->write_records({create_record(1)});
-  store->write_records({*create_claim_record({2}, 1, 0)});
+  store->write_records({*create_claim_record({2}, 1)});
   store->scrub_files();
   EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
-  store->write_records({create_record(3), *create_claim_record({4}, 1, 0)});
+  store->write_records({create_record(3), *create_claim_record({4}, 1)});
   EXPECT_EQ(read_store_metadata(path_).value().last_written_id, JobId{4});
 }
 

@@ -14,6 +14,8 @@
 namespace neroli {
 namespace {
 
+constexpr int kStateBitCount = 4;
+
 // Part of the store format.
 struct EncodedMetadata {
   [[nodiscard]] std::string_view get_bytes() const {
@@ -25,7 +27,7 @@ struct EncodedMetadata {
 
   std::array<std::uint8_t, 16> unused;  // Zeros; release 0.4.1 wrote the file identity.
   JobId id;
-  std::uint8_t state;
+  std::uint8_t state;  // With the claim_version above kStateBitCount.
   boost::endian::big_uint32_t generation;
   boost::endian::big_uint64_t digest;
   boost::endian::big_uint32_t checksum;
@@ -46,15 +48,18 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
   std::memcpy(static_cast<void*>(&encoded), file.read_bytes(0, sizeof(encoded)).data(),
               sizeof(encoded));
   if (encoded.checksum != encoded.compute_checksum()) return std::nullopt;
-  return StoreMetadata{
-      encoded.id, {static_cast<RecordState>(encoded.state), encoded.generation, encoded.digest}};
+  return StoreMetadata{encoded.id,
+                       {static_cast<std::uint8_t>(encoded.state >> kStateBitCount),
+                        static_cast<RecordState>(encoded.state % (1 << kStateBitCount)),
+                        encoded.generation, encoded.digest}};
 }
 
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata) {
   const RecordVersion& version = metadata.last_written_version;
   EncodedMetadata encoded{{},
                           metadata.last_written_id,
-                          static_cast<std::uint8_t>(version.state),
+                          static_cast<std::uint8_t>(version.claim_version << kStateBitCount |
+                                                    static_cast<int>(version.state)),
                           version.generation,
                           version.digest,
                           0};

@@ -147,8 +147,9 @@ class StoreDamageTest(CommandTest):
         def convert_to_version_2(directory):
             with contextlib.closing(sqlite3.connect(directory / "jobs.db")) as database:
                 database.executescript(
-                    "DROP TABLE format_version_5; DROP TABLE format_version_4;"
-                    "DROP TABLE format_version_3; PRAGMA user_version = 2"
+                    "DROP TABLE format_version_6; DROP TABLE format_version_5;"
+                    "DROP TABLE format_version_4; DROP TABLE format_version_3;"
+                    "PRAGMA user_version = 2"
                 )
             (directory / "jobs.db-meta").unlink()
 

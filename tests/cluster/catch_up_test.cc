@@ -493,6 +493,24 @@ TEST_F(CatchUpTest, SupersededProcessIsUnhealthyUntilItHasCaughtUpAgain) {
   EXPECT_GT(read_state(1).boot_table.get_record(1).store_number, replacement.store_number);
 }
 
+TEST_F(CatchUpTest, PromiseOfASupersededProcessChoosesNoRecord) {
+  supersede_paused_node_1();
+  cluster_.simulator.resume_node(1);
+  const JobSubmission submission{"name", "held", "key", {}};
+  const auto store_number =
+      std::bit_cast<std::array<char, 8>>(read_state(0).boot_table.get_record(1).store_number);
+  // These bytes of a PromiseRequest are is_confirmation and the ID.
+  const std::string confirmation = "\x10\x01\x1a\x20" + encode_job_id(compute_job_id(submission));
+  cluster_.simulator.get_network().set_message_hook([&](const simulation::Message& message) {
+    const bool is_dropped =
+        (message.receiver == 1 && !std::ranges::search(message.payload, store_number).empty()) ||
+        (message.receiver == 2 && message.payload.find(confirmation) != std::string::npos);
+    return simulation::MessageAction{is_dropped ? 0U : 1U};
+  });
+  EXPECT_EQ(get_error(cluster_.submit_jobs(0, {submission})), ServiceErrorCode::kUnavailable);
+  EXPECT_TRUE(cluster_.searches.empty());
+}
+
 // The resets are what a process sees while another one with its node ID dials the same peer.
 TEST_F(CatchUpTest, SupersededProcessStaysFencedWhileItsConnectionsAreReplaced) {
   supersede_paused_node_1();

@@ -170,16 +170,21 @@ TEST(ResultReuseTest, ImportIntoACancelledJobFailsIfItsWriteFindsTheSearchedResu
         message.receiver == 1 && message.payload.find("marker") != std::string::npos;
     return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
   });
+  std::optional<ServiceResult<std::size_t>> reply;
+  cluster.get_service(1).import_records({encode_record(fields, RecordState::kComplete)},
+                                        [&](const auto& value) { reply = value; });
+  const JobId claim_id = compute_result_claim_id(parse_job_id(job.id).value());
+  const auto has_claim = [&](NodeId node) { return cluster.get_store(node).read_record(claim_id); };
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return has_claim(0) && has_claim(2); }, 1s));
   for (const NodeId node : {0, 2}) cluster.set_store_hung(node, true);
   cluster.get_service(0).write_records({encode_record(searched_fields, RecordState::kComplete)},
                                        [](const auto&) {});
-  cluster.simulator.run_for(10ms);
-  cluster.simulator.schedule_action(100ms, [&] {
-    EXPECT_EQ(cluster.get_stored_state(1, job.id), RecordState::kComplete) << "the write has begun";
-    network.set_message_hook(nullptr);
-    for (const NodeId node : {0, 2}) cluster.set_store_hung(node, false);
-  });
-  const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
+  cluster.simulator.run_for(100ms);
+  EXPECT_EQ(cluster.get_stored_state(1, job.id), RecordState::kComplete) << "the write has begun";
+  network.set_message_hook(nullptr);
+  for (const NodeId node : {0, 2}) cluster.set_store_hung(node, false);
+  ASSERT_TRUE(cluster.wait_until([&] { return reply.has_value(); }, 10s));
+  const ServiceResult<std::size_t>& result = *reply;
   ASSERT_EQ(get_error(result), ServiceErrorCode::kInvalidArgument);
   EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("another result"));
   EXPECT_EQ(get_value(cluster.get_job(1, job.id)).outcome.value().result,

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "tests/cluster/message_faults.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace neroli {
@@ -33,6 +34,7 @@ Record create_numbered_record(int index, std::uint64_t position_count) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_job_id({"", "puzzle", std::to_string(index), {}})));
   fields.set_submitted_at_us(index / 2);
+  fields.set_claim_version(kClaimVersion);
   if (position_count == 0) return encode_record(fields, RecordState::kCancelled);
   fields.mutable_outcome()->mutable_result()->set_reachable_positions(position_count);
   return encode_record(fields, RecordState::kComplete);
@@ -330,16 +332,6 @@ void start_keyed_submission(TestCluster& cluster, NodeId node, std::vector<Job>&
                                         });
 }
 
-// Drops each message with a record of the puzzle "held", except to its sender if `spares_sender`.
-// Claim records have no puzzle.
-void drop_job_records(TestCluster& cluster, bool spares_sender) {
-  cluster.simulator.get_network().set_message_hook([=](const simulation::Message& message) {
-    const bool is_dropped = message.payload.find("held") != std::string::npos &&
-                            !(spares_sender && message.sender == message.receiver);
-    return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
-  });
-}
-
 void expect_one_submission_time(TestCluster& cluster, const std::vector<Job>& jobs) {
   cluster.simulator.run_for(10s);
   const Job final_job = get_value(cluster.get_job(0, jobs.at(0).id));
@@ -351,7 +343,7 @@ TEST(StableListingTest, SubmissionTimeSurvivesARollingRestartWhileItsProposerIsC
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     TestCluster cluster(5, seed);
     // The record of node 0 reaches no other node, but its votes do.
-    drop_job_records(cluster, /*spares_sender=*/false);
+    drop_records(cluster, {compute_job_id({"name", "held", "key", {}})}, {.spares_sender = false});
     std::vector<Job> jobs;
     start_keyed_submission(cluster, 0, jobs);
     cluster.simulator.run_for(100ms);
@@ -375,13 +367,12 @@ std::size_t count_changed_times_after_crash(const std::string& puzzle) {
   TestCluster cluster(3);
   cluster.solve_job(0, "small");
   std::vector<JobSubmission> submissions(20, {"marker", puzzle, "", {}});
-  for (std::size_t index = 0; index < submissions.size(); ++index)
-    submissions[index].idempotency_key = std::to_string(index);
-  cluster.simulator.get_network().set_message_hook([](const simulation::Message& message) {
-    const bool is_dropped =
-        message.receiver != 0 && message.payload.find("marker") != std::string::npos;
-    return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
-  });
+  std::vector<JobId> ids;
+  for (JobSubmission& submission : submissions) {
+    submission.idempotency_key = std::to_string(ids.size());
+    ids.push_back(compute_job_id(submission));
+  }
+  drop_records(cluster, ids);
   EXPECT_TRUE(get_error(cluster.submit_jobs(0, submissions)));
   for (const NodeId node : {0, 1, 2}) cluster.simulator.crash_node(node);
   cluster.simulator.get_network().set_message_hook(nullptr);
@@ -418,7 +409,7 @@ TEST(StableListingTest, SubmissionTimeSurvivesRepeatedCrashesOfAllNodesDuringIts
       const NodeId first_id = (absent_id + 1) % 3;
       const NodeId second_id = (absent_id + 2) % 3;
       if (round == 0) cluster.simulator.crash_node(absent_id);
-      if (random() % 4 != 0) drop_job_records(cluster, /*spares_sender=*/true);
+      if (random() % 4 != 0) drop_records(cluster, {id});
       start_keyed_submission(cluster, first_id, jobs);
       if (random() % 2 == 0) start_keyed_submission(cluster, second_id, jobs);
       cluster.simulator.run_for((random() % 30'000) * 1us);
@@ -446,8 +437,8 @@ TEST(StableListingTest, EachClaimAfterACrashOfAllNodesHasAHigherTerm) {
   std::uint32_t previous_term = 0;
   for (const NodeId proposer_id : {0, 1, 0}) {
     // Node 2 receives the claim record, but not the job's record.
-    drop_job_records(cluster, /*spares_sender=*/false);
     const JobSubmission submission{"name", "held", std::to_string(previous_term), {}};
+    drop_records(cluster, {compute_job_id(submission)}, {.spares_sender = false});
     cluster.get_service(proposer_id).submit_jobs({submission}, SIZE_MAX, [](const auto&) {});
     cluster.simulator.run_for(500ms);
     const StoredRecord claim = cluster.get_store(2).read_record(compute_job_id(submission)).value();
@@ -465,8 +456,13 @@ TEST(StableListingTest, ClaimOfARefusedSubmissionIsNoJob) {
   TestCluster cluster(3);
   const JobSubmission submission{"name", "held", "key", {}};
   const JobId id = compute_job_id(submission);
-  get_value(cluster.call_service<std::monostate>(
-      0, &JobService::write_records, std::vector{create_claim_record(id, 5, 1'000'000)}));
+  drop_records(cluster, {id}, {.spares_sender = false});
+  const auto submission_time = cluster.simulator.get_environment(0).clock->get_wall_time();
+  cluster.get_service(0).submit_jobs({submission}, SIZE_MAX, [](const auto&) {});
+  cluster.simulator.run_for(100ms);
+  cluster.simulator.restart_node(0);
+  cluster.simulator.get_network().set_message_hook(nullptr);
+  cluster.wait_until_healthy();
   cluster.wipe_node(1);
   cluster.wait_until_healthy();
   EXPECT_TRUE(cluster.get_store(1).read_record(id));
@@ -478,7 +474,7 @@ TEST(StableListingTest, ClaimOfARefusedSubmissionIsNoJob) {
       testing::IsEmpty());
   EXPECT_EQ(cluster.get_service(1).get_metrics().record_count, 0);
   const Job job = get_value(cluster.submit_jobs(1, {submission})).at(0);
-  EXPECT_EQ(job.submitted_at.time_since_epoch(), 1s);
+  EXPECT_EQ(job.submitted_at, std::chrono::floor<std::chrono::microseconds>(submission_time));
   EXPECT_EQ(cluster.get_service(1).get_metrics().record_count, 1);
 }
 

@@ -68,6 +68,7 @@ add_record_scenario(hung-driver 5)
 add_record_scenario(hung-coordinator 5)
 add_record_scenario(two-processes 3)
 add_record_scenario(restore-backup 5)
+add_record_scenario(refused-requests 3)
 
 # The tests with the label ci_faults: 9 nodes, a large job and up to 4 GB of disk each.
 function(add_large_scenario scenario workload representation)

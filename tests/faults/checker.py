@@ -143,10 +143,14 @@ def check_durability(history: History) -> Iterator[Violation]:
 
 
 def check_deletions(history: History) -> Iterator[Violation]:
+    deleted_names = {record["name"] for record in history.records["deleted_key"]}
     for request in history.requests:
         if request["status"] != (200 if request["operation"] == "delete" else 410):
             continue
         job_id = history.get_job_id(request)
+        # An import can add a job as deleted, but deletes none that a reply shows.
+        if not job_id and request["name"] in deleted_names:
+            continue
         if not history.may_be_deleted(job_id, request):
             yield Violation(Promise.DELETION, f"{format_request(request)} without a delete request")
         for observation in history.observations.get(job_id, []):
@@ -367,9 +371,10 @@ def is_isolated(request: Record, isolation: Record) -> bool:
 
 def check_submission_times(history: History) -> Iterator[Violation]:
     for observations in history.observations.values():
-        if len(times := {observation.job["submitted_at"] for observation in observations}) > 1:
-            message = f"{observations[0]}, and the job's submitted_at has values {sorted(times)}"
-            yield Violation(Promise.IDEMPOTENCY, message)
+        for field in ("submitted_at", "tag", "priority"):
+            if len(values := {observation.job.get(field) for observation in observations}) > 1:
+                message = f"{observations[0]}, and the job's {field} has {values=}"
+                yield Violation(Promise.IDEMPOTENCY, message)
     for request in history.requests:
         times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in request["jobs"]]
         if times != sorted(times, reverse=True):

@@ -287,6 +287,16 @@ class CheckerTest(unittest.TestCase):
                 record = {"type": "search_count", "count": count}
                 self.assert_violations([FAULT_FREE_HEADER, record], *expected)
 
+    def test_rejects_changed_tag_or_priority(self):
+        for fields in ({"tag": "trial"}, {"priority": "low"}):
+            changed = create_request("get", 70, 200, create_job("complete", **fields))
+            self.assert_violations([changed], Promise.IDEMPOTENCY)
+
+    def test_import_may_delete_only_a_job_that_no_reply_shows(self):
+        for name, expected in (("b", []), ("a", [Promise.DELETION])):
+            refusal = create_request("submit", 60, 410, name=name)
+            self.assert_violations([{"type": "deleted_key", "name": name}, refusal], *expected)
+
     def test_rejects_changed_submission_time(self):
         changed = create_request("get", 70, 200, create_job("complete", submitted_at=LATE_TIME))
         overlapping = create_request("submit", 10.5, 202, create_job("running"))

@@ -7,6 +7,7 @@ submission    name, key, puzzle, max_positions, force, hardest_start, solution_o
 request       operation, node_id, start, end, status (null without a reply), jobs, and arguments;
               each entry of a batch is one request, and an export or import has only `job_ids`;
               a deletion has no job, but `unconfirmed_nodes`
+deleted_key   name: an import may add the job of this submission as deleted
 result        digest, result; a job in a request record has only `result_digest`, and its
               progress only `histogram_digest`
 fault         time, action, node_ids

@@ -134,9 +134,10 @@ class Load:
     def _submit_with_retries(
         self, generator: random.Random, submission: Submission, max_attempt_count: int
     ) -> Reply:
-        for _ in range(max_attempt_count):
+        for attempt_index in range(max_attempt_count):
             wait_seconds = generator.choice([0, 0, 0.5])
-            reply = self._client.submit_job(self._choose_node(generator), submission, wait_seconds)
+            attempt = dataclasses.replace(submission, tag=f"attempt-{attempt_index}")
+            reply = self._client.submit_job(self._choose_node(generator), attempt, wait_seconds)
             if reply.status == 202:
                 self._job_ids.append(reply.body["id"])
                 break

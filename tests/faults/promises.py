@@ -12,7 +12,7 @@ class Promise(enum.Enum):
     PROVEN_SOLUTION = "A proven solution equals that of the result, and later replies show it."
     SINGLE_EXPANSION = "Each position is expanded once; only a counted recovery repeats work."
     MONOTONIC_STATE = "States only ascend: queued or running, failed, cancelled, complete."
-    IDEMPOTENCY = "One key and puzzle give one job and submission time; another pair, another job."
+    IDEMPOTENCY = "One key and puzzle give one job, time, tag and priority; another pair, another."
     JUSTIFIED_STATE = "A job is cancelled only on request, and fails only over max_positions."
     DELETION = "A job is deleted only on request; then only an unconfirmed node shows its result."
     MINORITY_REFUSAL = "A minority accepts nothing and answers only with committed results."

@@ -3,7 +3,9 @@
 No random load runs, because its reads would repair the stores.
 """
 
+import dataclasses
 import functools
+import hashlib
 import random
 import signal
 import time
@@ -14,6 +16,7 @@ from load import ENDED_STATES, Load
 from local_cluster import MEBIBYTE, LocalCluster, wait_until
 from promises import Promise
 from puzzles import load_workload
+from recording_client import Submission
 from scenarios import ScenarioError
 
 SMALL_WORKLOAD = "small-tokens"
@@ -24,6 +27,7 @@ CATCH_UP_SECONDS = 8
 DAMAGE_DETECTION_SECONDS = 10
 JOB_TIMEOUT_SECONDS = 60
 MAX_READ_COUNT = 110
+CONCURRENT_REQUEST_COUNT = 48
 
 
 class RecordClient:
@@ -44,10 +48,13 @@ class RecordClient:
         node_ids = self._generator.sample(self.cluster.node_ids, len(self.cluster.node_ids))
         return sorted(node_ids, key=lambda node_id: node_id != coordinator_id)
 
-    def submit_jobs(self, node_id: int, workload: str, count: int = 1, force: bool = True) -> None:
+    def create_submissions(self, workload: str, count: int, force: bool = True) -> list[Submission]:
         puzzle = load_workload(workload)
         self._client.history.append_record("puzzle", **vars(puzzle))
-        submissions = [self._load.create_submission(puzzle, force=force) for _ in range(count)]
+        return [self._load.create_submission(puzzle, force=force) for _ in range(count)]
+
+    def submit_jobs(self, node_id: int, workload: str, count: int = 1, force: bool = True) -> None:
+        submissions = self.create_submissions(workload, count, force)
         for reply in self._client.submit_batch(node_id, submissions):
             if reply.status != 202:
                 raise ScenarioError(f"node {node_id} did not accept {workload}: {reply}")
@@ -218,6 +225,54 @@ def restore_backup(client: RecordClient) -> None:
         cluster.wipe_when_all_healthy(node_ids[index : index + count])
 
 
+def create_tombstone(exported_record: str, key: str) -> str:
+    """Returns the exported tombstone of the job with `force`, `key` and that record's puzzle."""
+    data = bytes.fromhex(exported_record.rpartition(":")[2])
+    begin = data.index(b"neroli-puzzle")  # Its length precedes it, as a varint of two bytes.
+    puzzle = data[begin : begin + (data[begin - 2] & 127) + (data[begin - 1] << 7)]
+    job_id = hashlib.sha256(f"0,0,1,{len(key)}:{key}".encode() + puzzle).digest()
+    tombstone = b"\x0a\x20" + job_id + b"\x10\x06"
+    return f"neroli-record-1:{hashlib.sha256(tombstone).hexdigest()[:16]}:{tombstone.hex()}"
+
+
+def repeat_refused_requests(client: RecordClient) -> None:
+    """A node is cut off while it takes submissions, and imports of their tombstones.
+
+    The majority then gets the unconfirmed keys, with another tag and priority.
+    """
+    cluster = client.cluster
+    client.complete_job(0)
+    (exported_record,) = cluster.client.export_records(0).body["records"]
+
+    def send_requests(node_id: int, index: int) -> Submission:
+        """Returns the submission of the first request that the node has not confirmed."""
+        while True:
+            (submission,) = client.create_submissions(SMALL_WORKLOAD, 1)
+            if index % 2 == 0:
+                status = cluster.client.submit_job(node_id, submission).status
+            else:
+                cluster.client.history.append_record("deleted_key", name=submission.name)
+                body = {"records": [create_tombstone(exported_record, submission.key)]}
+                status = cluster.client.send_request(node_id, "POST", "/v1/records", body).status
+                if status == 200 and index == 1:
+                    reply = cluster.client.submit_job((node_id + 1) % 3, submission)
+                    if reply.status == 202:
+                        raise ScenarioError(f"the tombstone has the ID of another job: {reply}")
+            if status not in (200, 202):
+                return submission
+
+    for node_id in cluster.node_ids:
+        with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as executor:
+            request_loop = functools.partial(send_requests, node_id)
+            submissions = executor.map(request_loop, range(CONCURRENT_REQUEST_COUNT))
+            time.sleep(0.3)
+            reconnect_node = cluster.isolate_nodes([node_id])
+        retries = [dataclasses.replace(item, tag="last", priority="low") for item in submissions]
+        cluster.client.submit_batch((node_id + 1) % 3, retries)
+        reconnect_node()
+        cluster.wait_until_healthy(cluster.node_ids)
+
+
 RECORD_SCENARIOS: dict[str, Callable[[RecordClient], None]] = {
     "late-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=True),
     "isolated-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=False),
@@ -228,4 +283,5 @@ RECORD_SCENARIOS: dict[str, Callable[[RecordClient], None]] = {
     "hung-coordinator": functools.partial(hang_disk, role="coordinator"),
     "two-processes": resume_replaced_process,
     "restore-backup": restore_backup,
+    "refused-requests": repeat_refused_requests,
 }

@@ -32,6 +32,7 @@ class Submission:
     representation: str = "auto"
     solution_only: bool = False
     priority: str = "normal"
+    tag: str = "first"
 
     def get_options(self) -> Record:
         excluded_names = ("name", "key", "puzzle")

@@ -6,7 +6,7 @@
 #include <array>
 #include <type_traits>
 
-#include "jobs/job_record.h"
+#include "jobs/tombstone.h"
 #include "tests/simulation/deletion_check.h"
 
 namespace neroli::simulation {
@@ -172,7 +172,7 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
       TrackedJob& job = jobs_[indices[position]];
       const Job* reply = error ? nullptr : find_job(std::get<Value>(result), position);
       if (is_deleted) reply = &get_deleted_job();
-      if (std::is_same_v<Value, JobPage> && reply == nullptr && job.is_deletion_requested) continue;
+      if (std::is_same_v<Value, JobPage> && reply == nullptr && job.may_be_deleted()) continue;
       spdlog::debug("CLIENT gets from node {}: {} state={} driver={} depth={} {}", node_id,
                     job.submission.name, reply ? static_cast<int>(reply->state) : -1,
                     reply && reply->driver_id ? static_cast<int>(*reply->driver_id) : -1,
@@ -191,8 +191,10 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
 void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
   std::vector<JobSubmission> submissions;
   for (const std::size_t index : indices) {
-    TrackedJob& job = jobs_[index];
-    submissions.push_back(job.submission);
+    // These fields are not part of the job's ID, so a repetition may change them.
+    JobSubmission& submission = submissions.emplace_back(jobs_[index].submission);
+    submission.tag = fmt::format("request{}", next_request_id_);
+    if (next_request_id_ % 8 == 7) submission.priority = JobPriority::kNormal;
   }
   select_access(node_id, indices)
       .submit_jobs(std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
@@ -279,11 +281,13 @@ void Clients::delete_jobs(NodeId node_id, const JobIndices& indices) {
           });
 }
 
-// Imports the unfinished job from a backup of another cluster.
+// Imports the job, unfinished, cancelled or deleted, from a backup of another cluster.
 void Clients::import_job(NodeId node_id, std::size_t index) {
   TrackedJob& job = jobs_[index];
   spdlog::info("CLIENT imports {} on node {}", job.submission.name, node_id);
-  job.is_imported = true;
+  constexpr std::array kStates{RecordState::kSubmitted, RecordState::kCancelled,
+                               RecordState::kSubmitted, RecordState::kDeleted};
+  const RecordState state = kStates[next_request_id_++ % kStates.size()];
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_job_id(job.submission)));
   fields.set_name(job.submission.name);
@@ -292,8 +296,13 @@ void Clients::import_job(NodeId node_id, std::size_t index) {
   encode_options(job.submission.options, fields);
   fields.set_driver_id(random_.draw_integer(0, 2 * cluster_.get_node_count()));
   fields.set_driver_boot_id(random_.draw_bits());
+  if (is_ended_state(state)) {
+    job.imported_ends.insert(state);
+    fields.set_submitted_at_us(kEndedImportTime.count());
+  }
+  const Record record = encode_record(fields, state);
   cluster_.get_service(node_id).import_records(
-      {encode_record(fields, RecordState::kSubmitted)},
+      {state == RecordState::kDeleted ? create_tombstone(*record) : record},
       [this, &job](const ServiceResult<std::size_t>& result) {
         if (std::holds_alternative<ServiceError>(result)) return;
         job.record_report(RecordState::kSubmitted, cluster_.simulator.get_time());

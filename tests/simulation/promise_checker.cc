@@ -108,11 +108,18 @@ void check_proven_solution(Cluster& cluster, TrackedJob& job, bool was_reported,
   if (!job.solution_report_time) job.solution_report_time = cluster.simulator.get_time();
 }
 
-void check_submission_time(Cluster& cluster, TrackedJob& job, const Job& reply) {
-  if (job.is_imported) return;  // The backup has a submission time of its own.
-  const auto earlier_time = std::exchange(job.submitted_at, reply.submitted_at);
-  cluster.expect_true(!earlier_time || earlier_time == reply.submitted_at,
-                      "identity: the submission time of {} has changed", job.submission.name);
+void check_submission(Cluster& cluster, TrackedJob& job, const Job& reply) {
+  const std::tuple submission(reply.submitted_at, reply.tag, reply.priority);
+  const auto earlier_submission = std::exchange(job.shown_submission, submission);
+  cluster.expect_true(!earlier_submission || earlier_submission == submission,
+                      "identity: the submission time, tag or priority of {} has changed",
+                      job.submission.name);
+}
+
+// An import adds a job as cancelled, or cancels a failed one. It ends no other submission.
+bool is_cancelled_by_import(const TrackedJob& job, const Job& reply) {
+  return job.imported_ends.contains(RecordState::kCancelled) &&
+         (reply.submitted_at.time_since_epoch() == kEndedImportTime || exceeds_position_limit(job));
 }
 
 std::set<NodeId> find_record_holders(Cluster& cluster, const JobId& id, RecordState state) {
@@ -163,25 +170,28 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, Reported
   job.record_report(state, cluster.simulator.get_time());
   if (reply == nullptr) return;
   if (reply->is_deleted) {
-    cluster.expect_true(job.is_deletion_requested, "state: {} is deleted without a request", name);
+    cluster.expect_true(job.may_be_deleted(), "state: {} is deleted without a request", name);
     if (job.deletion_boot_ids.empty()) job.deletion_boot_ids = list_boot_ids(cluster);
     return check_durability(cluster, job);
   }
 
+  cluster.expect_true(job.reported_state != RecordState::kDeleted || job.is_deletion_requested,
+                      "state: {} is shown after an import has added it as deleted", name);
   cluster.expect_true(reply->id == job.id && reply->options == job.submission.options &&
                           reply->canonical_puzzle == job.submission.canonical_puzzle,
                       "identity: the reply for {} describes another submission", name);
   cluster.expect_true(reply->outcome.has_value() == (state == RecordState::kComplete),
                       "result: {} has state={} and has_outcome={}", name, static_cast<int>(state),
                       reply->outcome.has_value());
-  cluster.expect_true(state != RecordState::kCancelled || job.is_cancellation_requested,
+  cluster.expect_true(state != RecordState::kCancelled || job.is_cancellation_requested ||
+                          is_cancelled_by_import(job, *reply),
                       "state: {} is cancelled without a request", name);
   cluster.expect_true(state != RecordState::kFailed || exceeds_position_limit(job) ||
                           job.creation_time <= cluster.total_disk_failure_time,
                       "state: {} has failed: {}", name, reply->error);
   check_proven_solution(cluster, job, at_request.has_solution, *reply);
   check_durability(cluster, job);
-  check_submission_time(cluster, job, *reply);
+  check_submission(cluster, job, *reply);
   if (reply->progress) check_progress(cluster, job, *reply->progress);
   if (reply->outcome) {
     check_result(cluster, job, *reply->outcome);

@@ -5,12 +5,16 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "tests/simulation/cluster.h"
 #include "tests/simulation/puzzle_pool.h"
 
 namespace neroli::simulation {
+
+// The submission time of every job that a backup has as ended.
+inline constexpr std::chrono::microseconds kEndedImportTime{1};
 
 // What the clients know about one job.
 struct TrackedJob {
@@ -19,11 +23,14 @@ struct TrackedJob {
   std::string id;
   Duration creation_time{};
   bool is_cancellation_requested = false;
-  bool is_imported = false;
+  // The states of the backups with kEndedImportTime that clients have imported.
+  std::set<RecordState> imported_ends{};
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
   Duration report_time{};                             // When reported_state was first reported.
   std::optional<Duration> solution_report_time{};     // When a reply first showed proven_solution.
-  std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
+  // The time, tag and priority in the first reply that has shown them.
+  std::optional<std::tuple<std::chrono::system_clock::time_point, std::string, JobPriority>>
+      shown_submission = std::nullopt;
 
   bool is_deletion_requested = false;
   std::vector<BootId> deletion_boot_ids{};  // Of the nodes, when a reply first showed the deletion.
@@ -39,6 +46,11 @@ struct TrackedJob {
     report_time = time;
   }
   [[nodiscard]] bool has_ended() const { return is_ended_state(reported_state); }
+  // An import can add a job as deleted, but deletes none that a reply shows.
+  [[nodiscard]] bool may_be_deleted() const {
+    return is_deletion_requested ||
+           (imported_ends.contains(RecordState::kDeleted) && !shown_submission);
+  }
 };
 
 // What the replies before a request have shown.

@@ -47,6 +47,7 @@ struct VersionedId {
 inline void encode_versioned_id(const VersionedId& entry, wire::VersionedId& encoded) {
   encoded.set_id(encode_job_id(entry.id));
   wire::Version& version = *encoded.mutable_version();
+  version.set_claim_version(entry.version.claim_version);
   version.set_state(static_cast<std::uint32_t>(entry.version.state));
   version.set_generation(entry.version.generation);
   version.set_digest(entry.version.digest);
@@ -61,7 +62,8 @@ inline std::vector<VersionedId> decode_versioned_ids(
     const wire::Version& version = entry.version();
     entries.push_back(
         {decode_job_id(entry.id()),
-         {static_cast<RecordState>(version.state()), version.generation(), version.digest()}});
+         {static_cast<std::uint8_t>(version.claim_version()),
+          static_cast<RecordState>(version.state()), version.generation(), version.digest()}});
   }
   return entries;
 }

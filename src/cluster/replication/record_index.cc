@@ -124,7 +124,9 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   }
   bucket_digests_[get_bucket(record.id)] ^= previous.digest ^ record.version.digest;
   root_digest_ ^= previous.digest ^ record.version.digest;
-  if (record.version.state == RecordState::kDeleted && previous.state != RecordState::kDeleted) {
+  // A job of a later claim_version can replace a tombstone.
+  if ((record.version.state == RecordState::kDeleted) !=
+      (previous.state == RecordState::kDeleted)) {
     has_tombstone_ = true;
     deletion_digest_ ^= compute_record_digest(encode_job_id(record.id));
   }

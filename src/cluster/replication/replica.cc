@@ -115,11 +115,12 @@ void Replica::mark_caught_up() {
 
 // A dropped record that the catch-up has not fetched may exist nowhere, so its job has not ended.
 void Replica::resume_dropped_jobs() {
-  if (dropped_ended_ids_.empty()) return;
-  const std::vector<JobId> ids(dropped_ended_ids_.begin(), dropped_ended_ids_.end());
-  dropped_ended_ids_.clear();
-  const auto report_records = [this, ids](const std::optional<std::vector<Record>>& records) {
-    if (!records) return dropped_ended_ids_.insert(ids.begin(), ids.end());
+  if (dropped_ends_.empty()) return;
+  std::vector<JobId> ids;
+  for (const auto& [id, version] : dropped_ends_) ids.push_back(id);
+  const auto report_records = [this, ends = std::exchange(dropped_ends_, {})](
+                                  const std::optional<std::vector<Record>>& records) {
+    if (!records) return dropped_ends_.insert(ends.begin(), ends.end());
     for (const Record& record : *records) {
       if (record) listener_.on_record_received(record);
     }
@@ -189,8 +190,8 @@ void Replica::set_synced_state(ReplicaState state) {
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
-  return is_ended_state(get_stored_version(id).state) || unsynced_ended_ids_.contains(id) ||
-         dropped_ended_ids_.contains(id);
+  return is_ended_state(get_stored_version(id).state) || unsynced_ends_.contains(id) ||
+         dropped_ends_.contains(id);
 }
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
@@ -200,7 +201,10 @@ void Replica::merge_records(std::vector<Record> records, SyncCallback callback) 
   for (const Record& record : records) {
     queued_bytes_ += record->bytes.size() + sizeof(StoredRecord);
     if (record->version > get_stored_version(record->id)) {
-      if (is_ended_state(record->version.state)) unsynced_ended_ids_.insert(record->id);
+      if (is_ended_state(record->version.state)) {
+        RecordVersion& end = unsynced_ends_[record->id];
+        end = std::max(end, record->version);
+      }
       listener_.on_record_received(record);
     }
   }
@@ -256,17 +260,25 @@ void Replica::start_write() {
 void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
   if (update.state) set_synced_state(*update.state);
   corrupt_ids_.clear();
-  for (const StoredRecord& row : rows) {
-    index_.insert_record(row);
-    if (!is_ended_state(row.version.state)) continue;
-    unsynced_ended_ids_.erase(row.id);
-    dropped_ended_ids_.erase(row.id);
-  }
+  for (const StoredRecord& row : rows) index_written_row(row);
   update_metrics();
   // The store keeps its data and its mark, but has missed writes.
   if (!is_writable()) is_caught_up_ = false;
   has_failed_write_ = false;
   is_hung_ = false;
+}
+
+void Replica::index_written_row(const StoredRecord& row) {
+  const bool was_ended = is_job_ended(row.id);
+  index_.insert_record(row);
+  for (auto* ends : {&unsynced_ends_, &dropped_ends_}) {
+    const auto end = ends->find(row.id);
+    if (end != ends->end() && end->second <= row.version) ends->erase(end);
+  }
+  // The row has replaced the end of an earlier claim_version, for which the listener has ignored
+  // it.
+  if (was_ended && !is_job_ended(row.id))
+    listener_.on_record_received(std::make_shared<const StoredRecord>(row));
 }
 
 void Replica::handle_failed_write(const std::vector<Record>& records) {
@@ -275,7 +287,7 @@ void Replica::handle_failed_write(const std::vector<Record>& records) {
     if (is_ended_state(record->version.state)) {
       unwritten_ended_bytes_ += record->bytes.size() + sizeof(StoredRecord);
       if (unwritten_ended_bytes_ > kMaxUnwrittenEndedBytes) {
-        dropped_ended_ids_.insert(unsynced_ended_ids_.extract(record->id));
+        dropped_ends_.insert(unsynced_ends_.extract(record->id));
         unwritten_records_.erase(record->id);
         continue;
       }

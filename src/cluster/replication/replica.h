@@ -35,8 +35,8 @@ class Replica {
  public:
   struct Listener {
     // A record that is higher than the stored one has arrived; it is not synced yet. After a load,
-    // this runs for the configuration record and every stored record of an unfinished job, and
-    // after a catch-up for those whose end was dropped.
+    // this runs for every claim record and every stored record of an unfinished job, after a
+    // catch-up for those whose end was dropped, and after a write for those that replace an end.
     std::function<void(const Record&)> on_record_received;
     std::function<void(const JobId&)> on_job_ended;
     std::function<void()> on_readiness_changed;
@@ -131,6 +131,7 @@ class Replica {
   void set_synced_state(ReplicaState state);
   void start_write();
   void finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows);
+  void index_written_row(const StoredRecord& row);
   void handle_failed_write(const std::vector<Record>& records);
   void resume_dropped_jobs();
   void schedule_write_retry();
@@ -158,8 +159,9 @@ class Replica {
   bool has_corrupt_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;
-  std::set<JobId> unsynced_ended_ids_;  // Their records are being written.
-  std::set<JobId> dropped_ended_ids_;   // Their records are not retried.
+  // The highest ended record of each job that has arrived, until the store has it or a higher one.
+  std::map<JobId, RecordVersion> unsynced_ends_;  // It is being written.
+  std::map<JobId, RecordVersion> dropped_ends_;   // It is not retried.
 
   bool is_writing_ = false;
   std::vector<JobId> corrupt_ids_;  // The next write erases their rows.

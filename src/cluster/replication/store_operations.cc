@@ -11,7 +11,6 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
-#include "jobs/configuration_record.h"
 #include "jobs/tombstone.h"
 
 namespace neroli {
@@ -87,8 +86,7 @@ StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_byte
       return;
     }
     contents.index.insert_record(*record);
-    if (record->version.state == RecordState::kSubmitted || id == kConfigurationRecordId)
-      contents.unfinished_records.push_back(record);
+    if (!is_ended_state(record->version.state)) contents.unfinished_records.push_back(record);
   });
   contents.state = decode_replica_state(store.read_replica_state().value_or(""), contents);
   contents.state.has_complete_history =

@@ -32,7 +32,7 @@ struct StoreContents {
   ReplicaState state;
   bool has_corrupt_store = false;
   RecordIndex index = RecordIndex();         // Omits the corrupt records.
-  std::vector<Record> unfinished_records{};  // And the configuration record.
+  std::vector<Record> unfinished_records{};  // And those of state 0.
   std::vector<JobId> corrupt_ids{};
 };
 

@@ -193,6 +193,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   const JobSubmission& submission = batch.submissions[index];
   stored::JobRecord fields;
   fields.set_id(encode_job_id(id));
+  fields.set_claim_version(kClaimVersion);
   fields.set_name(submission.name);
   fields.set_tag(submission.tag);
   fields.set_owner(submission.owner);

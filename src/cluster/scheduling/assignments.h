@@ -59,15 +59,15 @@ class Assignments {
   void assign_first_drivers(std::vector<Record> records,
                             const std::function<void(std::vector<Record>)>& callback);
 
-  // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
-  // node.
+  // True if this node is the coordinator or, while that is not ready, the first ready node.
+  [[nodiscard]] bool is_responsible_for_orphans() const;
+  // Does nothing unless is_responsible_for_orphans().
   void reassign_orphaned_jobs();
   // While this node cannot store records, asks a ready node which of its jobs have ended or have
   // another driver.
   void refresh_driven_jobs();
 
  private:
-  [[nodiscard]] bool is_responsible_for_orphans() const;
   void reassign_jobs(std::vector<JobId> ids);
 
   RecordContext context_;

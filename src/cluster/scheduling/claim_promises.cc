@@ -24,11 +24,16 @@ ClaimPromises::ClaimPromises(RecordContext context, Replicator& replicator)
       });
 }
 
-// The catch-up has fetched every term that was committed before this process started.
+// The catch-up has fetched every term that another process with this node ID can have promised:
+// before this one started, or while it was superseded.
 void ClaimPromises::handle_readiness_change() {
-  if (term_floor_ || !context_.replica.is_ready()) return;
-  term_floor_ = context_.replica.get_stored_version(kTermRecordId).generation;
-  refused_term_ = std::max(refused_term_, *term_floor_);
+  const Replica& replica = context_.replica;
+  if (floor_boot_id_ == replica.get_boot_id() || !replica.is_ready()) return;
+  floor_boot_id_ = replica.get_boot_id();
+  term_floor_ = std::max(term_floor_, replica.get_stored_version(kTermRecordId).generation);
+  for (const auto& [id, promise] : std::exchange(promises_, {}))
+    term_floor_ = std::max(term_floor_, promise.ballot.term);
+  refused_term_ = std::max(refused_term_, term_floor_);
 }
 
 void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
@@ -50,7 +55,7 @@ void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
                     /*is_confirmation=*/false, ids, callback);
   };
   if (committed_term_ > refused_term_) return start_ballot();
-  const Record term_record = create_claim_record(kTermRecordId, refused_term_ + 1, 0);
+  const Record term_record = create_claim_record(kTermRecordId, refused_term_ + 1);
   replicator_.commit_proposals(
       {{.id = kTermRecordId, .record = term_record, .includes_claim = true}}, {},
       [=, this](const std::optional<std::vector<Record>>& records) {
@@ -71,15 +76,21 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
   request.mutable_ballot()->set_term(ballot.term);
   request.mutable_ballot()->set_random_id(ballot.random_id);
   request.set_is_confirmation(is_confirmation);
+  request.set_boot_digest(context_.replica.get_boot_digest());
   for (const JobId& id : ids) request.add_ids(encode_job_id(id));
 
   struct Tally {
-    std::vector<NodeId> granting_ids;
+    BootRecordTally boot_records;
+    std::vector<NodeId> granting_ids{};
     bool is_refused = false;
   };
-  const auto tally = std::make_shared<Tally>();
+  const auto tally =
+      std::make_shared<Tally>(Tally{BootRecordTally(context_.replica.get_boot_table())});
   const auto count_reply = [this, ballot, tally](NodeId node, const GatherReply& reply) {
     const auto message = parse_message<wire::PromiseReply>(reply.payload);
+    wire::RecordReply boot_reply;
+    if (message.has_boot_records()) *boot_reply.mutable_boot_records() = message.boot_records();
+    tally->boot_records.add_reply(node, boot_reply);
     if (message.is_granted()) tally->granting_ids.push_back(node);
     if (!message.has_refused_term()) return;
     tally->is_refused = true;
@@ -89,7 +100,7 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
     return context_.environment.configuration->get_epoch() != ballot.epoch;
   };
   const auto is_granted = [this, tally, is_outdated] {
-    return !is_outdated() && context_.environment.configuration->is_quorum(tally->granting_ids);
+    return !is_outdated() && has_current_quorum(context_, tally->granting_ids, tally->boot_records);
   };
   context_.gatherer.gather_replies(
       {GatherService::kClaims, list_all_nodes(context_.environment), request.SerializeAsString(),
@@ -101,10 +112,14 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
 
 wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& request) {
   wire::PromiseReply reply;
-  if (!term_floor_ || !context_.replica.is_ready() || request.ids().empty()) return reply;
+  const Replica& replica = context_.replica;
+  if (floor_boot_id_ != replica.get_boot_id() || !replica.is_ready() || request.ids().empty())
+    return reply;
+  if (request.boot_digest() != replica.get_boot_digest())
+    *reply.mutable_boot_records() = replica.get_boot_table().encode_records();
   const Ballot ballot{static_cast<std::uint32_t>(request.ballot().term()),
                       request.ballot().random_id()};
-  std::uint32_t promised_term = *term_floor_;
+  std::uint32_t promised_term = term_floor_;
   bool is_promised = true;
   for (const std::string& id : request.ids()) {
     const auto found = promises_.find(decode_job_id(id));
@@ -129,10 +144,10 @@ void ClaimPromises::remove_old_promises() {
   const TimePoint now = context_.environment.clock->get_time();
   std::erase_if(promises_, [&](const auto& entry) {
     const auto& [id, promise] = entry;
-    // A job has a record only after its time is chosen.
-    if (context_.replica.get_stored_version(id).state != RecordState::kAbsent) return true;
+    // A job has such a record only after its first one is chosen.
+    if (context_.replica.get_stored_version(id).claim_version == kClaimVersion) return true;
     if (now - promise.time < kPromiseLifetime) return false;
-    term_floor_ = std::max(term_floor_, std::optional(promise.ballot.term));
+    term_floor_ = std::max(term_floor_, promise.ballot.term);
     return true;
   });
   is_removal_scheduled_ = !promises_.empty();

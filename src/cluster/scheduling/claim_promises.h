@@ -33,7 +33,7 @@ class ClaimPromises {
   // Passes `ballot` if a majority has neither lost nor replaced its promises for `ids`.
   void confirm_promises(Ballot ballot, const std::vector<JobId>& ids,
                         const BallotCallback& callback);
-  // This node answers requests from the first call at which its replica is ready.
+  // This node answers requests from the first call at which its replica is ready under its boot ID.
   void handle_readiness_change();
 
  private:
@@ -53,7 +53,8 @@ class ClaimPromises {
   std::uint32_t refused_term_ = 0;    // The next ballot needs a higher term.
   std::uint32_t term_epoch_ = 0;      // In which refused_term_ was raised to the term record.
   // No promise that this node has lost or expired has a higher term.
-  std::optional<std::uint32_t> term_floor_;
+  std::uint32_t term_floor_ = 0;
+  std::optional<BootId> floor_boot_id_;  // The replica's, when term_floor_ took the term record.
   std::map<JobId, Promise> promises_;
   bool is_removal_scheduled_ = false;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/scheduling/assignments.h"
 
 namespace neroli {
 namespace {
@@ -20,56 +21,46 @@ constexpr Duration kMaxBallotBackoff = std::chrono::milliseconds(1500);
 
 std::vector<JobId> Claims::Operation::list_claimed_ids() const {
   std::vector<JobId> ids;
-  ids.reserve(claimed_times.size());
-  for (const auto& [id, time_us] : claimed_times) ids.push_back(id);
+  ids.reserve(claimed_records.size());
+  for (const auto& [id, record] : claimed_records) ids.push_back(id);
   return ids;
 }
 
-bool Claims::Operation::has_foreign_time(const Record& record) const {
-  const auto found = claimed_times.find(record->id);
-  return found != claimed_times.end() && found->second != record->submitted_at_us;
+bool Claims::Operation::has_foreign_claim(const Record& record) const {
+  const auto found = claimed_records.find(record->id);
+  return found != claimed_records.end() && found->second->version != record->version;
 }
 
-bool Claims::Operation::has_any_foreign_time() const {
-  return std::ranges::any_of(records, std::bind_front(&Operation::has_foreign_time, this));
+bool Claims::Operation::has_any_foreign_claim() const {
+  return std::ranges::any_of(records, std::bind_front(&Operation::has_foreign_claim, this));
 }
 
 bool Claims::Operation::is_ballot_due(TimePoint now) const {
-  const Duration owner_wait = has_any_foreign_time() ? kClaimTimeout / 2 : Duration{};
-  return !are_times_chosen && now >= next_ballot_time + owner_wait;
+  const Duration owner_wait = has_any_foreign_claim() ? kClaimTimeout / 2 : Duration{};
+  return !are_records_chosen && now >= next_ballot_time + owner_wait;
 }
 
-void Claims::Operation::apply_records(const std::vector<Record>& committed_records) {
-  std::map<JobId, Record> replacements;
-  for (const Record& record : committed_records) {
-    if (!record) continue;
-    if (is_claim_record(*record)) {
-      claimed_times[record->id] = record->submitted_at_us;
-    } else {
-      replacements[record->id] = record;
-      claimed_times.erase(record->id);
-    }
+void Claims::Operation::apply_record(const Record& record) {
+  if (!is_claim_record(*record)) {
+    claimed_records.erase(record->id);
+    found_records[record->id] = record;
+    return;
   }
-  for (Record& record : records) {
-    const auto found = replacements.find(record->id);
-    if (found != replacements.end() && found->second->version != record->version) {
-      record_probe("claim_of_known_job");
-      record = found->second;
-    }
-  }
+  // A claim record of release 0.5.0 holds no record, and kClaimVersion outranks what it has chosen.
+  if (Record claimed = decode_claimed_record(*record))
+    claimed_records.at(record->id) = std::move(claimed);
 }
 
 void Claims::claim_records(std::vector<Record> records, RecordsCallback callback) {
   const auto operation =
       std::make_shared<Operation>(Operation{std::move(records), std::move(callback)});
   if (operation->records.empty()) return operation->callback(std::vector<Record>{});
-  for (const Record& record : operation->records)
-    operation->claimed_times[record->id] = record->submitted_at_us;
+  for (const Record& record : operation->records) operation->claimed_records[record->id] = record;
   operation->start_time = context_.environment.clock->get_time();
   run_ballot(operation);
 }
 
-// The read follows the promises, so it finds any time that a lower ballot can still choose.
+// The read follows the promises, so it finds any record that a lower ballot can still choose.
 void Claims::run_ballot(const OperationPointer& operation) {
   operation->ballot_start_time = context_.environment.clock->get_time();
   promises_.acquire_promises(operation->list_claimed_ids(), [=, this](auto ballot) {
@@ -78,13 +69,13 @@ void Claims::run_ballot(const OperationPointer& operation) {
   });
 }
 
-// The times are chosen unless a higher ballot has been promised before they were committed.
+// The records are chosen unless a higher ballot has been promised before they were committed.
 void Claims::write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot) {
   commit_claims(operation, ballot.term, [=, this] {
     promises_.confirm_promises(ballot, operation->list_claimed_ids(), [=, this](auto confirmed) {
-      // The submission whose times are claimed does not back off, because the others wait for it.
-      if (!confirmed && operation->has_any_foreign_time()) return handle_lost_ballot(operation);
-      operation->are_times_chosen = confirmed.has_value();
+      // The request whose records are claimed does not back off, because the others wait for it.
+      if (!confirmed && operation->has_any_foreign_claim()) return handle_lost_ballot(operation);
+      operation->are_records_chosen = confirmed.has_value();
       finish_or_retry(operation);
     });
   });
@@ -106,30 +97,42 @@ void Claims::handle_lost_ballot(const OperationPointer& operation) {
 void Claims::commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
                            const std::function<void()>& continue_claim) {
   std::vector<Proposal> proposals;
-  for (const auto& [id, time_us] : operation->claimed_times) {
+  std::vector<RecordVersion> versions;
+  for (const auto& [id, record] : operation->claimed_records) {
     proposals.push_back({.id = id,
-                         .record = term ? create_claim_record(id, *term, time_us) : nullptr,
+                         .record = term ? create_claim_record(id, *term, record->bytes) : nullptr,
                          .includes_claim = true});
+    versions.push_back(get_version(proposals.back().record));
   }
   replicator_.commit_proposals(std::move(proposals), {}, [=, this](const auto& records) {
     if (!records) return operation->callback(std::nullopt);
-    operation->apply_records(*records);
-    operation->claimed_times.empty() ? finish_or_retry(operation) : continue_claim();
+    for (std::size_t index = 0; index < versions.size(); ++index) {
+      const Record& record = (*records)[index];
+      if (get_version(record) != versions[index]) operation->apply_record(record);
+    }
+    operation->claimed_records.empty() ? finish_or_retry(operation) : continue_claim();
   });
 }
 
-// Waits for the record of a submission that has won, so that its job is searched once. If that does
-// not arrive, this submission takes its time.
+// Waits for the record of a request that has won, so that its job is searched once. If that does
+// not arrive, the driver that it names can be searching beside a minority, and must not fail the
+// job.
 void Claims::finish_or_retry(const OperationPointer& operation) {
   const Duration elapsed = context_.environment.clock->get_time() - operation->start_time;
-  if (operation->claimed_times.empty() ||
-      (operation->are_times_chosen &&
-       (elapsed > kClaimTimeout || !operation->has_any_foreign_time()))) {
+  if (operation->claimed_records.empty() ||
+      (operation->are_records_chosen &&
+       (elapsed > kClaimTimeout || !operation->has_any_foreign_claim()))) {
     for (Record& record : operation->records) {
-      if (!operation->has_foreign_time(record)) continue;
-      stored::JobRecord fields = parse_fields(*record);
-      fields.set_submitted_at_us(operation->claimed_times.at(record->id));
-      record = encode_record(std::move(fields), record->version.state);
+      const auto found = operation->found_records.find(record->id);
+      if (found != operation->found_records.end() && found->second->version != record->version) {
+        record_probe("claim_of_known_job");
+        record = found->second;
+      }
+      if (!operation->has_foreign_claim(record)) continue;
+      record_probe("claim_of_other_request_adopted");
+      record = operation->claimed_records.at(record->id);
+      if (record->version.state != RecordState::kSubmitted) continue;
+      record = change_driver(*record, {context_.environment.node_id, context_.environment.boot_id});
     }
     return operation->callback(std::move(operation->records));
   }

@@ -10,16 +10,18 @@
 
 namespace neroli {
 
-// Selects one record for a job that is submitted more than once, before any node stores the job or
-// starts its search. A majority chooses the job's submission time by single-decree Paxos, whose
-// accepted value is the job's claim record. spec/claims.pml is the model.
+// Chooses the first record of a job that is submitted or imported more than once, by single-decree
+// Paxos whose accepted value is the job's claim record. No node stores the job or searches it
+// before that, so all records of a job descend from the chosen one, and differ from it neither in
+// their submission nor by an end that a losing request has brought. spec/claims.pml is the model.
 class Claims {
  public:
   Claims(RecordContext context, Replicator& replicator)
       : context_(context), replicator_(replicator) {}
 
-  // Passes each of `records`, whose IDs are distinct, or the earlier record of its job in its
-  // place. Passes std::nullopt if no majority answers. The callback may run inside the call.
+  // Passes each of `records`, whose IDs are distinct, if it is chosen. Otherwise it passes the
+  // job's record in its place; or if none appears, the chosen one, with this process as the next
+  // driver. Passes std::nullopt if no majority answers. The callback may run inside the call.
   void claim_records(std::vector<Record> records, RecordsCallback callback);
   // The choice of each configuration uses the same promises.
   ClaimPromises& get_promises() { return promises_; }
@@ -29,10 +31,11 @@ class Claims {
   struct Operation {
     std::vector<Record> records;
     RecordsCallback callback;
-    // Of each job for which no read has found a record: the time of the last claim record that was
-    // read, or else that of its element of `records`. Unix time in microseconds.
-    std::map<JobId, std::int64_t> claimed_times{};
-    bool are_times_chosen = false;
+    // Of each job for which no read has found a record: the one in the last claim record that was
+    // read, or else its element of `records`.
+    std::map<JobId, Record> claimed_records{};
+    std::map<JobId, Record> found_records{};  // Of the other jobs.
+    bool are_records_chosen = false;
     TimePoint start_time{};
     TimePoint ballot_start_time{};
     TimePoint next_ballot_time{};  // Until then, a lost ballot is followed only by reads.
@@ -40,13 +43,13 @@ class Claims {
     Duration backoff{};            // Between reads.
 
     [[nodiscard]] std::vector<JobId> list_claimed_ids() const;
-    // Returns true if the job of `record` is claimed with the time of another submission.
-    [[nodiscard]] bool has_foreign_time(const Record& record) const;
-    [[nodiscard]] bool has_any_foreign_time() const;
-    // A submission whose job is claimed with another's time lets that one repeat its ballot first.
+    // Returns true if the job of `record` is claimed with the record of another request.
+    [[nodiscard]] bool has_foreign_claim(const Record& record) const;
+    [[nodiscard]] bool has_any_foreign_claim() const;
+    // A request whose job is claimed with another's record lets that one repeat its ballot first.
     [[nodiscard]] bool is_ballot_due(TimePoint now) const;
-    // Applies the job records and claim records of a read or a write. Skips null elements.
-    void apply_records(const std::vector<Record>& committed_records);
+    // Applies a committed job record or claim record.
+    void apply_record(const Record& record);
   };
   using OperationPointer = std::shared_ptr<Operation>;
 

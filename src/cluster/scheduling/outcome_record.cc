@@ -58,6 +58,7 @@ Record create_solution_record(const StoredRecord& job_record, const std::vector<
   fields.set_solved_job_id(encode_job_id(job_record.id));
   fields.set_canonical_puzzle(parse_fields(job_record).canonical_puzzle());
   fields.set_owner(job_record.summary.owner);
+  fields.set_claim_version(job_record.version.claim_version);
   fields.set_solution_only(true);
   encode_result({.depth_histogram = {},
                  .solvable = true,

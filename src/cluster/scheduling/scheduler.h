@@ -29,7 +29,7 @@ class Scheduler final : public SearchHost {
             RecordValidator validator);
 
   // Starts or stops the job's search as its highest known record demands. `submission_time` is set
-  // on the node that accepts the job, unless the job has the time of another submission.
+  // on the node that accepts the job, unless the job has the record of another submission.
   void observe_record(const Record& record, std::optional<TimePoint> submission_time);
   void handle_view_update();
 
