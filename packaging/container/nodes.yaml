@@ -39,6 +39,8 @@ spec:
   serviceName: neroli
   replicas: 3 # The number of nodes in cluster.toml.
   podManagementPolicy: Parallel # No node is ready without a majority.
+  # A rolling update ignores the disruption budget, and would stop a second pod beside a pending one.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: neroli, app.kubernetes.io/component: node}
   template:

@@ -174,7 +174,9 @@ class KubernetesTest(CommandTest):
 
         [job] = self.run_json("submit", PUZZLE, "--representation", "positions")
         self.stop_pod(WORKERS, workers.pop())
-        for index in reversed(node_indices):
+        # The guide's loop. Kubernetes' own update would not wait for the other nodes.
+        self.assertEqual(NODES["updateStrategy"], {"type": "OnDelete"})
+        for index in node_indices:
             self.stop_pod(NODES, nodes[index])
             nodes[index] = self.start_pod(NODES, "neroli", index)
             wait_until(lambda index=index: self.is_node_ready(index), f"node {index} is ready")
