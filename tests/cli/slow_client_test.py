@@ -41,6 +41,16 @@ class SlowLinkTest(MockClusterCase):
         self.run_neroli("submit", PARKING, "--timeout", 1, expected_status=3)
 
 
+class LongOutageTest(MockClusterCase):
+    def test_solve_prints_every_accepted_job_when_it_gives_up(self):
+        _, submitted = create_batch_reply(202)
+        submitted["entries"] += create_batch_reply(202, state="cancelled")[1]["entries"]
+        self.replies = [(200, submitted)]
+        config = self.environment["NEROLI_CONFIG"]
+        rows = self.run_json("solve", PARKING, PARKING, "--config", config, expected_status=3)
+        self.assertEqual([row["state"] for row in rows], ["queued", "cancelled"])
+
+
 class BlockedOutputTest(MockClusterCase):
     def test_time_behind_a_pager_is_no_outage(self):
         _, submitted = create_batch_reply(202, state="cancelled")

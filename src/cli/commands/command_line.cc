@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <limits>
 #include <ranges>
+#include <span>
 
 #include "base/errors.h"
 #include "cli/quantities.h"
@@ -69,6 +70,34 @@ std::string check_utf8(const std::string& text) {
   return text == replace_invalid_utf8(text) ? "" : "the value is not UTF-8";
 }
 
+// Returns the arguments in reverse order, and in a form that CLI11 takes literally. It would give
+// `--name=` the next argument as its value, and read `[a,b]` as a list. No argument has a NUL.
+std::vector<std::string> escape_arguments(std::span<const char* const> arguments) {
+  std::vector<std::string> escaped;
+  bool has_options = true;
+  for (const std::string_view argument : arguments) {
+    has_options = has_options && argument != "--";
+    std::string& text = escaped.emplace_back(argument);
+    if (text.ends_with(']')) text.push_back('\0');
+    if (has_options && text.starts_with("--") && text.find('=') == text.size() - 1) {
+      text.pop_back();
+      escaped.emplace_back();
+    }
+  }
+  std::ranges::reverse(escaped);
+  return escaped;
+}
+
+std::string unescape_argument(std::string text) {
+  if (text.ends_with('\0')) text.pop_back();
+  return text;
+}
+
+void add_unescaping(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) option->transform(unescape_argument);
+  for (CLI::App* command : app.get_subcommands(/*filter=*/nullptr)) add_unescaping(*command);
+}
+
 constexpr std::uint64_t kMaxGenerateValue = 100'000;
 
 class CommandLineParser {
@@ -87,19 +116,21 @@ class CommandLineParser {
     add_client_commands();
     add_node_commands();
     add_cluster_commands();
+    add_unescaping(app_);
   }
 
   std::optional<Invocation> parse_arguments(int argument_count, const char* const* arguments) {
     try {
-      app_.parse(argument_count, arguments);
+      app_.parse(escape_arguments(std::span(arguments, argument_count).subspan(1)));
     } catch (const CLI::Success& request) {
       app_.exit(request);
       return std::nullopt;
     } catch (const CLI::ExtrasError&) {
       const char* cause =
           app_.get_subcommands().empty() ? "unknown command" : "unexpected argument";
-      throw InputError(fmt::format("{} {} (see --help)", cause,
-                                   quote_text(app_.remaining(/*recurse=*/true).at(0))));
+      throw InputError(
+          fmt::format("{} {} (see --help)", cause,
+                      quote_text(unescape_argument(app_.remaining(/*recurse=*/true).at(0)))));
     } catch (const CLI::ParseError& error) {
       throw InputError(fmt::format("{} (see --help)", error.what()));
     }

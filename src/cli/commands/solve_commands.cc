@@ -94,6 +94,16 @@ class PackPipeline {
   PackPipeline(const Options& options, bool awaits_results)
       : options_(options), awaits_results_(awaits_results), session_(options), checker_(options_) {}
 
+  ExitStatus process_pack() {
+    try {
+      return process_inputs();
+    } catch (const client::UnavailableError&) {
+      print_accepted_jobs();
+      throw;
+    }
+  }
+
+ private:
   ExitStatus process_inputs() {
     std::vector<PuzzleEntry> entries;
     visit_inputs(options_, [&](PuzzleEntry entry) {
@@ -115,7 +125,21 @@ class PackPipeline {
                     checker_.has_error() ? ExitStatus::kFailure : ExitStatus::kSuccess);
   }
 
- private:
+  // Prints the last known state of each remaining entry, so that no accepted job goes unnamed.
+  void print_accepted_jobs() {
+    for (Chunk& chunk : chunks_) {
+      for (std::size_t index = chunk.printed_count; index < chunk.entries.size(); ++index) {
+        JobReply& reply = chunk.replies[index];
+        if (reply.is_pending()) {
+          print_warning(fmt::format("{}: the cluster keeps job {}",
+                                    format_entry_source(chunk.entries[index]),
+                                    reply.job.at("id").get<std::string>()));
+        }
+        printer_->print_outcome(chunk.entries[index], reply);
+      }
+    }
+  }
+
   static constexpr std::size_t kChunkSize = 1000;
   // A node would schedule the jobs of a very small last chunk as single jobs, not as a pack.
   static constexpr std::size_t kLookaheadCount = 100;
@@ -125,6 +149,7 @@ class PackPipeline {
   struct Chunk {
     std::vector<PuzzleEntry> entries;
     std::vector<JobReply> replies;
+    std::size_t printed_count = 0;
   };
 
   void print_invalid_pack(const std::vector<PuzzleEntry>& entries) const {
@@ -147,6 +172,7 @@ class PackPipeline {
     Chunk& chunk = chunks_.front();
     const auto print_entry = [&](std::size_t index) {
       printer_->print_outcome(chunk.entries[index], chunk.replies[index]);
+      ++chunk.printed_count;
       if (awaits_results_) checker_.check_result(chunk.entries[index], chunk.replies[index].job);
     };
     if (awaits_results_) {
@@ -188,12 +214,12 @@ class PackPipeline {
 }  // namespace
 
 ExitStatus run_solve(const Options& options) {
-  return PackPipeline(options, /*awaits_results=*/true).process_inputs();
+  return PackPipeline(options, /*awaits_results=*/true).process_pack();
 }
 
 ExitStatus run_submit(const Options& options) {
   require_config_file(options);
-  return PackPipeline(options, /*awaits_results=*/false).process_inputs();
+  return PackPipeline(options, /*awaits_results=*/false).process_pack();
 }
 
 }  // namespace neroli::cli
