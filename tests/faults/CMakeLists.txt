@@ -47,9 +47,9 @@ endforeach()
 foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes hang)
   add_fault_scenario(stop-during-${fault} sliding-step-100m)
 endforeach()
-# An expected failure that depends on timing: the stop can take over 15 s.
+# An expected failure that depends on timing: the stop can take 15 to 30 s.
 add_fault_scenario(stop-during-stall sliding-step-100m --known-violation
-                   "returncode=None after SIGTERM")
+                   "node [0-9]+ took (1[5-9]|2[0-9]) s to stop")
 
 add_library(blocking_disk MODULE blocking_disk.cc)
 
@@ -114,8 +114,22 @@ set_tests_properties(faults_large_convert-worker_256_mib PROPERTIES LABELS ci_fa
                                                                     COST 100)
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
+# An expected failure that depends on timing: a worker's stop can wait for a long replay.
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
-                   sliding-gate-step untuned-parking-8x10)
+                   sliding-gate-step untuned-parking-8x10
+                   --known-violation "worker [0-9]+ took (1[5-9]|[2-5][0-9]) s to stop")
+
+# The puzzles are those of `rule_puzzles.py --seed 31 --reference` with 2 to 8 million positions.
+file(GLOB combined_puzzles combined_puzzles/*.toml)
+neroli_add_python_test(
+  faults_combined run_combined.py ${combined_puzzles} --seed 1 --duration 120 --fault-seconds 2
+  --disk 512 1024 --require analyze bounded hardest_start matrices recovered)
+set_tests_properties(faults_combined PROPERTIES LABELS ci_faults PROCESSORS 5 COST 300)
+neroli_add_python_test(
+  faults_resize_scale ../cli/resize_scale.py --faults --large-job
+  ${PROJECT_SOURCE_DIR}/workloads/sliding-step-100m.toml 3 40 9 3)
+set_tests_properties(faults_resize_scale PROPERTIES LABELS ci_faults PROCESSORS 4 COST 100
+                                                    RESOURCE_LOCK loopback_ports)
 
 # The longest scenarios start first.
 set_tests_properties(faults_large_random_auto PROPERTIES COST 300)
@@ -125,11 +139,13 @@ endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
 # Expected failure on slow cores: a recovery takes as long as the interval.
 add_large_scenario(wipe-periodically sliding-step-2g positions --known-violation
-                   "were expanded again|did not end in time")
+                   "were expanded again|starting at depth 0|did not end in time")
 # The job has 600 s during the wipes, and another 600 s after them.
 set_tests_properties(faults_large_wipe-periodically_positions
                      PROPERTIES LABELS ci_wipes TIMEOUT 1800 PROCESSORS 10 COST 2000)
-foreach(scenario IN ITEMS kill-in-turn wipe-in-turn)
-  add_large_scenario(${scenario} sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
-  set_tests_properties(faults_large_${scenario}_auto PROPERTIES LABELS ci_wipes COST 300)
-endforeach()
+add_large_scenario(kill-in-turn sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
+# Expected failure on slow cores: a wipe comes before the copies of the last one are replaced.
+add_large_scenario(wipe-in-turn sliding-step-2g auto --nodes 3 --memory 1024 --small 0
+                   --known-violation "starting at depth 0")
+set_tests_properties(faults_large_kill-in-turn_auto faults_large_wipe-in-turn_auto
+                     PROPERTIES LABELS ci_wipes COST 300)
