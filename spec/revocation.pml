@@ -1,9 +1,9 @@
 /*
  * The revocation of a client token (src/cluster/token_revocations.cc). The command commits a
- * revocation record, and reloads the token files of the nodes that it reaches. Before a healthy node
+ * revocation record, and reloads the token files of the nodes that it reaches. Before a node
  * serves the token, it reads that record from a majority, unless it has a lease from such a read.
  *
- * Property: once the command has ended, no healthy node serves the token, whatever its files say,
+ * Property: once the command has ended, no node serves the token, whatever its files say,
  * and whichever messages it has missed while it was down, paused or cut off.
  *
  * The record is a register as job_records.pml verifies it: a read that starts after the commit
@@ -36,11 +36,13 @@ end:
     }
   :: is_running[_pid] && !has_reloaded[_pid] -> /* A request has the token. */
     if
-    :: d_step { !is_healthy[_pid] -> skip } /* It is served as far as that needs no majority. */
+#ifdef OMIT_READ_ON_UNHEALTHY_NODE
+    :: d_step { !is_healthy[_pid] -> assert(!has_command_ended) }
+#endif
     :: d_step { now < lease_end[_pid] -> assert(!has_command_ended || has_reloaded[_pid]) }
     :: d_step { now >= lease_end[_pid] -> read_start = now; must_see_record = has_command_ended };
 #ifdef OMIT_READ
-      assert(!is_healthy[_pid] || !has_command_ended);
+      assert(!has_command_ended);
 #endif
       if
       :: d_step { /* The read finds no record. It has started before the commit. */
@@ -57,9 +59,9 @@ end:
       :: skip /* It finds the record, and the request is refused. */
       :: d_step { /* It fails. */
 #ifdef OMIT_REFUSAL_AFTER_FAILED_READ
-          assert(!is_healthy[_pid] || !must_see_record)
+          assert(!must_see_record)
 #else
-          skip /* A healthy node answers 503. */
+          skip /* The node answers 503. */
 #endif
         }
       fi;

@@ -20,7 +20,6 @@ namespace neroli {
 namespace {
 
 constexpr std::string_view kJobPathPrefix = "/v1/jobs/";
-constexpr std::string_view kBatchReadPath = "/v1/batch/get";
 constexpr std::string_view kConfigurationPath = "/v1/cluster/configuration";
 constexpr std::size_t kMaxConfigurationBodySize = std::size_t{1} << 20;
 constexpr std::string_view kHealthPath = "/healthz";
@@ -99,7 +98,7 @@ std::vector<Route> list_routes(const RouterContext& context) {
       {"GET", "/v1/jobs/{id}/solution.svg", kAllRoles, serve_solution_image},
       {"GET", "/v1/jobs/{id}/histogram.svg", kAllRoles, serve_histogram_image},
       {"POST", "/v1/batch/submit", kWriters, serve_batch_submission, {"wait"}, kMaxBatchBodySize},
-      {"POST", kBatchReadPath, kAllRoles, serve_batch_read, {"wait"}, kMaxBatchBodySize},
+      {"POST", "/v1/batch/get", kAllRoles, serve_batch_read, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/batch/cancel", kWriters, serve_batch_cancellation, {}, kMaxBatchBodySize},
       {"POST", "/v1/batch/delete", kWriters, serve_batch_deletion, {}, kMaxBatchBodySize},
       {"POST", "/v1/check", kAllRoles, serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes,
@@ -196,7 +195,7 @@ class Router final : public HttpHandler {
         ApiCall{access, executor, context_.bulk_executor, reply_budget_,
                 std::make_shared<const HttpRequest>(std::move(request)), std::move(job_id),
                 std::move(respond), std::move(principal)});
-    if (route->needs_majority && is_starting()) {
+    if ((route->needs_majority || !call->principal.token_digest.empty()) && is_starting()) {
       delayed_calls_.emplace_back(route, call);
       if (delayed_calls_.size() == 1) poll_startup();
     } else {
@@ -266,19 +265,13 @@ class Router final : public HttpHandler {
     return response;
   }
 
-  // Serves the call unless a majority shows a revocation that this node has missed. An unhealthy
-  // node must still answer what needs no majority, and so trusts its own knowledge for that.
-  void verify_token(const Route& route, const std::shared_ptr<ApiCall>& call) {
-    const auto is_local_answer_due = [this, &route, call] {
-      return !context_.service.is_healthy() &&
-             (!route.needs_majority || route.path == kBatchReadPath ||
-              (route.method == "GET" && call->service.has_committed_result(call->job_id)));
-    };
+  // A node can have missed a revocation and have old files, so only the main token is served
+  // without a majority.
+  void verify_token(const Route& route, const std::shared_ptr<ApiCall>& call) const {
     const std::string& token_digest = call->principal.token_digest;
-    if (token_digest.empty() || is_local_answer_due()) return serve_call(route, call);
+    if (token_digest.empty()) return serve_call(route, call);
     context_.service.read_revocation(token_digest, [=, &route](const ServiceResult<bool>& result) {
-      const auto* const error = std::get_if<ServiceError>(&result);
-      if (error != nullptr && !is_local_answer_due()) {
+      if (const auto* const error = std::get_if<ServiceError>(&result)) {
         // The route, which logs a job's cancellation or deletion, does not run.
         if (route.method != "GET" && parse_job_id(call->job_id)) {
           spdlog::info(
@@ -287,8 +280,7 @@ class Router final : public HttpHandler {
         }
         return call->respond(convert_service_error(*error).create_response());
       }
-      if (error == nullptr && std::get<bool>(result))
-        return call->respond(create_revocation_error().create_response());
+      if (std::get<bool>(result)) return call->respond(create_revocation_error().create_response());
       serve_call(route, call);
     });
   }

@@ -120,7 +120,7 @@ class MissedRevocationTest(RevocationCase):
         self.assertEqual(self.count_refusing_nodes(self.token), 0)
         processes[2].send_signal(signal.SIGSTOP)
         process = self.run_cluster("revoke-token", "alice", expected_status=3)
-        self.assertIn("no healthy node accepts the token", process.stderr)
+        self.assertIn("no node accepts the token", process.stderr)
         processes[2].send_signal(signal.SIGCONT)
         self.wait_until_healthy()
         self.assertEqual(self.count_refusing_nodes(self.token), 3)

@@ -180,17 +180,23 @@ class RolesTest(ClusterTestCase):
             self.assertEqual(cluster["token"], {"name": name, "role": role})
             self.assertEqual("useful_worker_count" in cluster, role != "designer")
 
-    def test_designer_reads_its_committed_result_without_a_majority(self):
-        own_id, foreign_id = (self.submit_as(name)["id"] for name in ("bob", "alice"))
+    def test_only_the_main_token_is_served_without_a_majority(self):
+        """The node cannot know whether a majority has revoked any other token."""
+        job_id = self.submit_as("bob")["id"]
         for process in self.processes[1:]:
             self.stop_node(process)
         wait_until(lambda: self.get_health_status(0) == 503, "node 0 is unhealthy")
-        with self.use_token("bob"):
-            self.call_api("GET", JOB_PATH, 200, id=own_id)
-            self.call_api("GET", JOB_PATH, 503, id=foreign_id)
-            body = {"ids": [own_id, foreign_id, UNKNOWN_ID]}
-            entries = self.call_api("POST", "/v1/batch/get", 200, body)["entries"]
-        self.assertEqual([entry["status"] for entry in entries], [200, 503, 503])
+        time.sleep(1)  # The lease of a token.
+        body = {"ids": [job_id, UNKNOWN_ID]}
+        for name in ("bob", "adam"):
+            with self.use_token(name):
+                self.call_api("GET", JOB_PATH, 503, id=job_id)
+                self.call_api("POST", "/v1/batch/get", 503, body)
+                self.call_api("POST", "/v1/check", 503, SMALL_PUZZLE)
+                self.call_api("GET", "/v1/cluster", 503)
+        self.call_api("GET", JOB_PATH, 200, id=job_id)
+        entries = self.call_api("POST", "/v1/batch/get", 200, body)["entries"]
+        self.assertEqual([entry["status"] for entry in entries], [200, 503])
 
 
 if __name__ == "__main__":

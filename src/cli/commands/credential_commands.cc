@@ -179,7 +179,7 @@ ExitStatus run_cluster_revoke_token(const Options& options) {
         *failure));
   } else if (exit_status != ExitStatus::kSuccess) {
     std::this_thread::sleep_for(kTokenLeaseDuration);
-    print_warning("a majority has stored the revocation, so no healthy node accepts the token");
+    print_warning("a majority has stored the revocation, so no node accepts the token");
   }
   return exit_status;
 }
