@@ -156,7 +156,8 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
                               records->end());
       callback(Page{std::move(selected_keys), std::move(selected_records), last_key});
     };
-    reader_.read_records(ids, select_page);
+    // This node can have missed the deletion of a job whose result it knows to be committed.
+    reader_.read_records(ids, /*needs_round=*/true, select_page);
   });
 }
 

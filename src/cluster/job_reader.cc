@@ -69,10 +69,10 @@ void apply_solution_tombstones(std::vector<Record>& records) {
 
 }  // namespace
 
-void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallback& callback) {
+void JobReader::read_records(const std::vector<JobId>& ids, bool needs_round, const RecordsCallback& callback) {
   std::vector<Proposal> reads;
   reads.reserve(ids.size());
-  for (const JobId& id : ids) reads.push_back({id, nullptr});
+  for (const JobId& id : ids) reads.push_back({id, nullptr, needs_round});
   for (const JobId& id : ids) {
     // A committed result must stay readable without a majority.
     if (is_final_state(context_.replica.get_stored_version(id).state)) continue;

@@ -19,7 +19,8 @@ class JobReader {
       : context_(context), replicator_(replicator), scheduler_(scheduler) {}
 
   // Passes one record or null per ID, followed by the solution records, in one read of a majority.
-  void read_records(const std::vector<JobId>& ids, const RecordsCallback& callback);
+  // `needs_round` is that of each Proposal.
+  void read_records(const std::vector<JobId>& ids, bool needs_round, const RecordsCallback& callback);
 
   // Passes `records`, after it has quarantined on a majority those that repeat the result of a
   // quarantined job, and replaced the jobs that were deleted between the read of their record and

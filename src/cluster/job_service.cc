@@ -81,9 +81,7 @@ class ReplicatedJobService final : public JobService {
   }
 
   [[nodiscard]] bool has_committed_result(const std::string& job_id) const override {
-    const JobId id = parse_job_id(job_id).value_or(JobId{});
-    const RecordVersion version = replica_.get_stored_version(id);
-    return is_final_state(version.state) && replica_.get_index().is_committed(id, version);
+    return replicator_.has_final_record(parse_job_id(job_id).value_or(JobId{}));
   }
 
   void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) override {
@@ -317,7 +315,7 @@ class ReplicatedJobService final : public JobService {
       callback(std::move(results));
     };
     reader_.read_records(
-        ids, require_majority(callback, [this, send_jobs](const std::vector<Record>& records) {
+        ids, /*needs_round=*/false, require_majority(callback, [this, send_jobs](const std::vector<Record>& records) {
           reader_.add_progress(convert_to_jobs(records), std::bind_front(send_jobs, records));
         }));
   }

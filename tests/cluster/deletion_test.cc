@@ -157,6 +157,45 @@ TEST(DeletionTest, NodeWithAnOldDiskErasesBeforeItIsHealthy) {
   EXPECT_EQ(get_error(cluster.get_job(2, job.id)), ServiceErrorCode::kDeleted);
 }
 
+TEST(DeletionTest, NodeThatCannotStoreTheTombstoneShowsNothingOfTheJob) {
+  for (const bool misses_tombstone : {false, true}) {
+    SCOPED_TRACE(misses_tombstone);
+    TestCluster cluster(3);
+    const Job job = cluster.solve_job(0, "small secret");
+    cluster.get_store(0).set_faulty(true);
+    cluster.solve_job(1, "small other");
+    auto& network = cluster.simulator.get_network();
+    if (misses_tombstone) network.partition_nodes({0}, LinkState::kReset);
+    EXPECT_THAT(list_unconfirmed_nodes(cluster, 1, {job.id}), ElementsAre(0));
+    network.heal_links();
+    cluster.simulator.run_for(3s);
+    EXPECT_EQ(get_error(cluster.get_job(0, job.id)), ServiceErrorCode::kDeleted);
+    for (const std::string& line : export_lines(cluster))
+      EXPECT_THAT(parse_exported_record(line)->bytes, testing::Not(HasSubstr("secret")));
+    if (misses_tombstone) continue;
+    network.partition_nodes({0}, LinkState::kReset);
+    cluster.simulator.run_for(5s);
+    EXPECT_EQ(get_error(cluster.get_job(0, job.id)), ServiceErrorCode::kUnavailable);
+  }
+}
+
+TEST(DeletionTest, NodeThatHasJustReturnedNeitherListsNorExportsTheJob) {
+  for (const bool exports : {false, true}) {
+    TestCluster cluster(3);
+    const Job job = cluster.solve_job(0, "small secret");
+    cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
+    get_value(delete_jobs(cluster, 1, {job.id}));
+    cluster.simulator.get_network().heal_links();
+    if (exports) {
+      EXPECT_TRUE(is_tombstone(parse_exported_record(export_lines(cluster).at(0))));
+      continue;
+    }
+    const auto page =
+        cluster.call_service<JobPage>(0, &JobService::list_jobs, JobQuery{}, "", 10, SIZE_MAX);
+    EXPECT_THAT(get_value(page).jobs, IsEmpty());
+  }
+}
+
 TEST(DeletionTest, NodeThatHasMissedADeletionDoesNotReuseTheResult) {
   TestCluster cluster(3);
   const Job job = cluster.solve_job(2, "small");

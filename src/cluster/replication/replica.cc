@@ -190,8 +190,7 @@ void Replica::set_synced_state(ReplicaState state) {
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
-  return is_ended_state(get_stored_version(id).state) || unsynced_ends_.contains(id) ||
-         dropped_ends_.contains(id);
+  return is_ended_state(get_stored_version(id).state) || has_unsynced_end(id);
 }
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {

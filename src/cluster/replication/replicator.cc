@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/membership/membership.h"
 #include "cluster/replication/record_exchange.h"
 
 namespace neroli {
@@ -77,12 +78,20 @@ void Replicator::write_records(const std::vector<Record>& records, Duration max_
   commit_proposals(std::move(proposals), max_delay, std::move(callback));
 }
 
+// An unready replica misses tombstones for as long as its fault lasts, so it asks the others if they
+// can answer.
+bool Replicator::has_final_record(const JobId& id) const {
+  const Replica& replica = context_.replica;
+  const RecordVersion stored = replica.get_stored_version(id);
+  return is_final_state(stored.state) && replica.get_index().is_committed(id, stored) &&
+         !replica.has_unsynced_end(id) &&
+         (replica.is_ready() || !context_.membership.has_quorum(NodeState::kReady));
+}
+
 // A committed result needs no round, unless the proposal is another result to compare it with.
 bool Replicator::is_final(const Proposal& proposal) const {
-  const RecordVersion stored = context_.replica.get_stored_version(proposal.id);
-  return !proposal.needs_round && is_final_state(stored.state) &&
-         context_.replica.get_index().is_committed(proposal.id, stored) &&
-         !is_final_state(get_version(proposal.record).state);
+  return !proposal.needs_round && !is_final_state(get_version(proposal.record).state) &&
+         has_final_record(proposal.id);
 }
 
 void Replicator::answer_locally(std::vector<Item> items) {

@@ -17,7 +17,7 @@ namespace neroli {
 struct Proposal {
   JobId id{};
   Record record;
-  bool needs_round = false;  // Also for a committed result, which a quarantine can have replaced.
+  bool needs_round = false;  // Also for a committed result, which a tombstone can have replaced.
   bool includes_claim = false;  // Otherwise a claim record is passed as null.
 };
 
@@ -45,6 +45,9 @@ class Replicator {
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
   void write_records(const std::vector<Record>& records, Duration max_delay,
                      RecordsCallback callback);
+
+  // Returns true if a read of the job needs no round.
+  [[nodiscard]] bool has_final_record(const JobId& id) const;
 
   // Passes the keys of `page` among the records that any node of a majority stores.
   void list_keys(const PageQuery& page, std::function<void(std::optional<ListedKeys>)> callback);
