@@ -5,6 +5,8 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <list>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -85,8 +87,16 @@ class ImportTally {
   }
 
   void import_records(const Options& options, std::span<const Json> lines) {
-    deleted_count_ += connect_to_cluster(options).import_records(
-        lines, std::bind_front(&ImportTally::report_refusal, this));
+    std::list<client::JobClient> taken;
+    {
+      const std::lock_guard lock(mutex_);
+      if (idle_clients_.empty()) idle_clients_.push_back(connect_to_cluster(options));
+      taken.splice(taken.end(), idle_clients_, idle_clients_.begin());
+    }
+    deleted_count_ +=
+        taken.front().import_records(lines, std::bind_front(&ImportTally::report_refusal, this));
+    const std::lock_guard lock(mutex_);
+    idle_clients_.splice(idle_clients_.end(), taken);
   }
 
   [[nodiscard]] ExitStatus print_summary() const {
@@ -103,6 +113,10 @@ class ImportTally {
     return parse_exported_record(line.get_ref<const std::string&>());
   }
 
+  std::mutex mutex_;
+  // At most one per thread. Each keeps the node that has answered, where a new client could wait
+  // for a silent one again.
+  std::list<client::JobClient> idle_clients_;
   std::atomic<std::size_t> job_count_ = 0;
   std::atomic<std::size_t> deleted_count_ = 0;
   std::atomic<std::size_t> refusal_count_ = 0;
