@@ -176,7 +176,7 @@ void serve_boards(const ApiCallPointer& call,
 
 // Also logs the request itself, because one that fails can still take effect.
 void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::string>& job_ids,
-                         const std::function<void()>& on_success) {
+                         CancellationScope scope, const std::function<void()>& on_success) {
   using JobIds = std::vector<std::string>;
   const std::string& token_name = call->principal.name;
   for (const std::string& job_id : job_ids) {
@@ -188,7 +188,7 @@ void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::stri
       spdlog::info("job {} is cancelled with the token {:?}", job_id, token_name);
     on_success();
   };
-  call->service.cancel_jobs(job_ids, require_value<JobIds>(call, log_cancellations));
+  call->service.cancel_jobs(job_ids, scope, require_value<JobIds>(call, log_cancellations));
 }
 
 const PuzzleResult& get_result(const Job& job) {
@@ -303,7 +303,7 @@ void serve_job(const ApiCallPointer& call) {
 void serve_job_cancellation(const ApiCallPointer& call) {
   reserve_memory(call, estimate_job_bytes(*call, call->job_id), [](const ApiCallPointer& admitted) {
     // cancel_job returns the ended job, but not whether this request has ended it.
-    cancel_and_log_jobs(admitted, {admitted->job_id}, [admitted] {
+    cancel_and_log_jobs(admitted, {admitted->job_id}, CancellationScope::kUnfinished, [admitted] {
       admitted->service.cancel_job(admitted->job_id,
                                    bind_response<Job>(admitted, create_job_response));
     });
@@ -363,8 +363,12 @@ void serve_batch_read(const ApiCallPointer& call) {
 
 void serve_batch_cancellation(const ApiCallPointer& call) {
   using JobIds = std::vector<std::string>;
-  const auto cancel_entries = [call](const std::vector<BatchReplyEntry>& entries) {
-    cancel_and_log_jobs(call, list_job_ids(entries), [=] { read_batch(call, entries, {}); });
+  const bool has_state = call->request->query.contains("state");
+  if (has_state && get_query_value(*call->request, "state") != "queued")
+    throw ApiError(ErrorCode::kInvalidRequest, "state must be \"queued\", or absent");
+  const auto scope = has_state ? CancellationScope::kQueued : CancellationScope::kUnfinished;
+  const auto cancel_entries = [call, scope](const std::vector<BatchReplyEntry>& entries) {
+    cancel_and_log_jobs(call, list_job_ids(entries), scope, [=] { read_batch(call, entries, {}); });
   };
   parse_body(call, parse_id_list, [=](const JobIds& prefixes) {
     resolve_batch(call->service, prefixes, cancel_entries);

@@ -283,10 +283,10 @@ Json JobClient::get_puzzle(const std::string& job_id) {
       [](const Json& body) { return has_string_member(body, "canonical_form"); });
 }
 
-std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
+std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids, bool spares_started) {
+  const std::string path = spares_started ? "/v1/batch/cancel?state=queued" : "/v1/batch/cancel";
   std::vector<JobReply> replies;
-  resolve_entries([this](auto items) { return send_batch("/v1/batch/cancel", "ids", items); },
-                  job_ids, replies);
+  resolve_entries([&](auto items) { return send_batch(path, "ids", items); }, job_ids, replies);
   return replies;
 }
 

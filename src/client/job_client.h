@@ -63,8 +63,9 @@ class JobClient {
   Json get_job(const std::string& job_id);
   Json get_puzzle(const std::string& job_id);
 
-  // Returns one reply per ID or unique prefix, in order. Retries like submit_jobs.
-  std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids);
+  // Returns one reply per ID or unique prefix, in order. Retries like submit_jobs. With
+  // `spares_started`, it cancels only the jobs that wait for their first machines.
+  std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids, bool spares_started = false);
 
   // Retries likewise. Without IDs, the reply covers all deleted jobs.
   DeletionReply delete_jobs(std::span<const Json> job_ids);

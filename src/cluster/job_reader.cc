@@ -69,7 +69,8 @@ void apply_solution_tombstones(std::vector<Record>& records) {
 
 }  // namespace
 
-void JobReader::read_records(const std::vector<JobId>& ids, bool needs_round, const RecordsCallback& callback) {
+void JobReader::read_records(const std::vector<JobId>& ids, bool needs_round,
+                             const RecordsCallback& callback) {
   std::vector<Proposal> reads;
   reads.reserve(ids.size());
   for (const JobId& id : ids) reads.push_back({id, nullptr, needs_round});

@@ -20,7 +20,8 @@ class JobReader {
 
   // Passes one record or null per ID, followed by the solution records, in one read of a majority.
   // `needs_round` is that of each Proposal.
-  void read_records(const std::vector<JobId>& ids, bool needs_round, const RecordsCallback& callback);
+  void read_records(const std::vector<JobId>& ids, bool needs_round,
+                    const RecordsCallback& callback);
 
   // Passes `records`, after it has quarantined on a majority those that repeat the result of a
   // quarantined job, and replaced the jobs that were deleted between the read of their record and

@@ -17,6 +17,7 @@
 #include "cluster/resizing/resizer.h"
 #include "cluster/scheduling/abandoned_claims.h"
 #include "cluster/scheduling/admission.h"
+#include "cluster/scheduling/queued_jobs.h"
 #include "cluster/token_revocations.h"
 #include "jobs/configuration_record.h"
 
@@ -140,7 +141,7 @@ class ReplicatedJobService final : public JobService {
     listing_.list_jobs(std::move(query), cursor, page_size, max_bytes, callback);
   }
 
-  void cancel_jobs(const std::vector<std::string>& job_ids,
+  void cancel_jobs(const std::vector<std::string>& job_ids, CancellationScope scope,
                    ServiceCallback<std::vector<std::string>> callback) override {
     std::vector<JobId> ids = parse_job_ids(job_ids);
     // Each element is read and copied, and records can be large.
@@ -149,13 +150,19 @@ class ReplicatedJobService final : public JobService {
       return is_ended_state(replica_.get_stored_version(id).state) || !unique_ids.insert(id).second;
     });
     replicator_.read_records(
-        ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
-          cancel_records(records, callback);
+        ids, require_majority(callback, [=, this](std::vector<Record> records) {
+          std::erase_if(records, [](const Record& record) {
+            return get_version(record).state != RecordState::kSubmitted;
+          });
+          if (scope == CancellationScope::kUnfinished) return cancel_records(records, callback);
+          hold_queued_jobs(context_, std::move(records), [=, this](const auto& held_records) {
+            cancel_records(held_records, callback);
+          });
         }));
   }
 
   void cancel_job(std::string job_id, ServiceCallback<Job> callback) override {
-    cancel_jobs({job_id},
+    cancel_jobs({job_id}, CancellationScope::kUnfinished,
                 forward_errors<std::vector<std::string>>(callback, [=, this](const auto& /*ids*/) {
                   get_job(job_id, {}, forward_errors<Job>(callback, [=, this](Job job) {
                             // The job can have been accepted between the two reads.
@@ -283,11 +290,8 @@ class ReplicatedJobService final : public JobService {
     };
   }
 
-  void cancel_records(std::vector<Record> records,
+  void cancel_records(const std::vector<Record>& records,
                       const ServiceCallback<std::vector<std::string>>& callback) {
-    std::erase_if(records, [](const Record& record) {
-      return get_version(record).state != RecordState::kSubmitted;
-    });
     const auto write_cancellations = [=, this](const JobReader::ProgressByJobId& progress_by_id) {
       std::vector<Record> cancellations;
       std::vector<std::string> ids;
@@ -315,7 +319,8 @@ class ReplicatedJobService final : public JobService {
       callback(std::move(results));
     };
     reader_.read_records(
-        ids, /*needs_round=*/false, require_majority(callback, [this, send_jobs](const std::vector<Record>& records) {
+        ids, /*needs_round=*/false,
+        require_majority(callback, [this, send_jobs](const std::vector<Record>& records) {
           reader_.add_progress(convert_to_jobs(records), std::bind_front(send_jobs, records));
         }));
   }

@@ -68,10 +68,10 @@ class OwnerAccess final : public JobAccess {
                         redact_reply(std::move(callback)));
   }
 
-  void cancel_jobs(const std::vector<std::string>& job_ids,
+  void cancel_jobs(const std::vector<std::string>& job_ids, CancellationScope scope,
                    ServiceCallback<std::vector<std::string>> callback) override {
     mask_foreign_ids(job_ids, callback, [=, this](const JobIds& own_ids) {
-      all_jobs_.cancel_jobs(own_ids, callback);
+      all_jobs_.cancel_jobs(own_ids, scope, callback);
     });
   }
 

@@ -71,6 +71,13 @@ struct RecordPage {
   std::string next_cursor;           // Empty on the last page.
 };
 
+enum class CancellationScope : std::uint8_t {
+  kUnfinished,
+  // Only the jobs that wait for their first machines, as their drivers confirm. Clients also see a
+  // job as queued while its driver is silent, or while its search is paused or recovers.
+  kQueued,
+};
+
 struct Deletion {
   std::vector<bool> is_deleted;  // One per requested ID; false for an unknown job.
   // The machines whose files may still hold the jobs. Both are ascending.
@@ -173,8 +180,8 @@ class JobAccess {
   virtual void list_jobs(JobQuery query, std::string cursor, std::size_t page_size,
                          std::size_t max_bytes, ServiceCallback<JobPage> callback) = 0;
 
-  // Cancels those of the jobs that have not ended, and returns their IDs.
-  virtual void cancel_jobs(const std::vector<std::string>& job_ids,
+  // Cancels those of the jobs that are in `scope`, and returns their IDs.
+  virtual void cancel_jobs(const std::vector<std::string>& job_ids, CancellationScope scope,
                            ServiceCallback<std::vector<std::string>> callback) = 0;
   // Returns the job after the cancellation. A job that has ended is returned unchanged.
   virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;

@@ -98,6 +98,23 @@ class RunningClusterTest(CommandTest):
         logs = "".join(path.read_text() for path in self.directory.glob("main/*.log"))
         self.assertIn(f'job {other_ids[0]} is cancelled with the token "main"', logs)
 
+    def test_cancellation_of_queued_jobs_spares_the_search_of_a_paused_driver(self):
+        job_id = self.submit_puzzle(LARGE_PUZZLE)
+        wait_until(lambda: self.get_job(job_id).get("progress", {}).get("depth", 0) > 10, "depth")
+        process_id = self.read_process_ids()[self.get_job(job_id)["driver_id"]]
+        os.kill(process_id, signal.SIGSTOP)
+        timer = threading.Timer(1.2, os.kill, (process_id, signal.SIGCONT))
+        timer.start()
+        # A client that picks the paused node only waits.
+        command = [BINARY, "cancel", "--state", "queued"]
+        clients = [
+            subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL)
+            for _ in range(6)
+        ]
+        timer.join()
+        self.assertLessEqual({client.wait() for client in clients}, {0, 1})
+        self.assertIn(self.get_job(job_id)["state"], ("queued", "running"))
+
     def test_log_has_failed_cancellations_and_only_the_effective_token(self):
         def request_cancellation(job_id):
             config = tomllib.loads((self.directory / "main/cluster.toml").read_text())

@@ -93,12 +93,21 @@ ExitStatus run_cancel(const Options& options) {
   const std::vector<Json> job_ids =
       options.job_ids.empty() ? list_cancellable_jobs(client, options.job_filter)
                               : std::vector<Json>(options.job_ids.begin(), options.job_ids.end());
-  const std::vector<client::JobReply> replies = client.cancel_jobs(job_ids);
+  // The list is only a snapshot, and shows a job as queued whenever its search does not advance.
+  const auto states = options.job_filter.find("state");
+  const bool spares_started = states != options.job_filter.end() && !states->second.empty() &&
+                              states->second.find("running") == std::string::npos;
+  const std::vector<client::JobReply> replies = client.cancel_jobs(job_ids, spares_started);
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const client::JobReply& reply = replies[index];
     if (!reply.job.is_null()) {
       print_job_state(reply.job, options);
+      if (reply.job.at("state") != "queued") continue;
+      print_error(fmt::format(
+          "{} is not cancelled, because its search may have started; pass its ID to cancel it",
+          job_ids[index].get<std::string>()));
+      exit_status = std::max(exit_status, ExitStatus::kFailure);
       continue;
     }
     print_error(fmt::format("{}: {}", job_ids[index].get<std::string>(), reply.error));

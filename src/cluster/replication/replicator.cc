@@ -78,8 +78,8 @@ void Replicator::write_records(const std::vector<Record>& records, Duration max_
   commit_proposals(std::move(proposals), max_delay, std::move(callback));
 }
 
-// An unready replica misses tombstones for as long as its fault lasts, so it asks the others if they
-// can answer.
+// An unready replica misses tombstones for as long as its fault lasts, so it asks the others if
+// they can answer.
 bool Replicator::has_final_record(const JobId& id) const {
   const Replica& replica = context_.replica;
   const RecordVersion stored = replica.get_stored_version(id);

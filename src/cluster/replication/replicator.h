@@ -17,7 +17,7 @@ namespace neroli {
 struct Proposal {
   JobId id{};
   Record record;
-  bool needs_round = false;  // Also for a committed result, which a tombstone can have replaced.
+  bool needs_round = false;     // Also for a committed result, which a tombstone can have replaced.
   bool includes_claim = false;  // Otherwise a claim record is passed as null.
 };
 

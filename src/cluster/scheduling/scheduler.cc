@@ -18,6 +18,8 @@ constexpr Duration kEstimateDelay = milliseconds(100);
 // The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
+// Longer than a cancellation needs for its write.
+constexpr Duration kHoldDuration = milliseconds(5000);
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // A driver that cannot store an outcome for this long asks for a successor.
 constexpr Duration kDriverChangeDelay = milliseconds(10'000);
@@ -98,6 +100,7 @@ void Scheduler::set_state(DrivenJob& job, DriverState state) {
   job.state = state;
   job.shortage = nullptr;
   job.second_claim = nullptr;
+  job.hold_timer = nullptr;
   if (job.claim && state != DriverState::kRunning)
     std::exchange(job.claim, nullptr)->release_claim();
   unestimated_jobs_.erase({job.rank.submitted_at_us, id});
@@ -153,6 +156,23 @@ void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_d
     }
   }
   commit_record(record, {});
+}
+
+bool Scheduler::hold_queued_job(const std::string& job_id) {
+  if (const DrivenJob* job = find_job(job_id, DriverState::kRunning)) {
+    const std::optional<SearchProgress> progress = search_->get_progress(job_id);
+    // Under a later driver, the wait can be part of a recovery.
+    return job->record->version.generation == 0 && !job->has_had_machines && progress &&
+           !progress->waiting_reason.empty();
+  }
+  DrivenJob* const job = find_job(job_id, DriverState::kQueued);
+  if (job == nullptr || job->has_had_machines) return false;
+  set_state(*job, DriverState::kQueued);
+  job->hold_timer = context_.environment.clock->start_timer(kHoldDuration, [this, job] {
+    unestimated_jobs_.emplace(job->rank.submitted_at_us, job->rank.id);
+    request_start(*job, JobPhase::kSearch);
+  });
+  return true;
 }
 
 void Scheduler::handle_view_update() {
@@ -237,9 +257,14 @@ bool Scheduler::is_node_ready(NodeId node_id) {
 
 void Scheduler::request_share(const std::string& job_id, ShareDemand demand,
                               ShareHandler on_share) {
-  if (const DrivenJob* job = find_job(job_id, DriverState::kRunning))
-    share_client_.request_share(job->rank, job->record->version.generation, demand,
-                                std::move(on_share));
+  DrivenJob* const job = find_job(job_id, DriverState::kRunning);
+  if (job == nullptr) return;
+  // set_state releases the request before the job is erased.
+  share_client_.request_share(job->rank, job->record->version.generation, demand,
+                              [job, on_share = std::move(on_share)](MachineShare share) {
+                                job->has_had_machines |= !share.machine_ids.empty();
+                                on_share(std::move(share));
+                              });
 }
 
 void Scheduler::release_share(const std::string& job_id) {
@@ -515,6 +540,8 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     if (!context_.replica.is_ready()) return;
     return reply_with_jobs(request.find_deleted_jobs(), &Scheduler::is_job_deleted);
   }
+  if (request.has_hold_queued_jobs())
+    return reply_with_jobs(request.hold_queued_jobs(), &Scheduler::hold_queued_job);
   if (request.has_import_check()) {
     wire::ImportCheckReply message;
     message.set_is_accepted(accepts_import(request.import_check()));

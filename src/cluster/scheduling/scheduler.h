@@ -73,10 +73,12 @@ class Scheduler final : public SearchHost {
     std::shared_ptr<AdmissionClaim> second_claim{};  // A queued job can also start in this phase.
     std::unique_ptr<Shortage> shortage{};            // In kOversized.
     std::optional<NodeId> lost_driver_id{};
-    bool shares_write = false;  // The outcome can be stored before `record` is committed.
-    bool is_committed = false;  // Of `record`.
-    Record pending_outcome{};   // Waits for `is_committed`.
+    bool shares_write = false;      // The outcome can be stored before `record` is committed.
+    bool has_had_machines = false;  // In a share.
+    bool is_committed = false;      // Of `record`.
+    Record pending_outcome{};       // Waits for `is_committed`.
     std::optional<std::vector<Move>> solution{};
+    std::unique_ptr<Timer> hold_timer{};           // In kQueued, until the job waits again.
     std::unique_ptr<Timer> solution_timer{};       // Until the commit of `solution` starts.
     std::unique_ptr<Timer> driver_change_timer{};  // From the end of the search.
   };
@@ -86,6 +88,9 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] bool accepts_import(const wire::ImportCheck& check) const;
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
                      bool awaits_invitation);
+  // Returns true if the job waits for its first machines. A job in kQueued then leaves the queue
+  // for a limited time.
+  bool hold_queued_job(const std::string& job_id);
   void correct_cancellation(const StoredRecord& record);
   // Returns nullptr unless the job is in `state`.
   DrivenJob* find_job(const std::string& job_id, DriverState state);
