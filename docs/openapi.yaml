@@ -265,6 +265,11 @@ paths:
   /v1/batch/cancel:
     post:
       summary: Cancel up to 1,000 jobs
+      parameters:
+        - name: state
+          in: query
+          description: Cancels only the jobs that wait for their first machines, and spares those that are `queued` because their search has paused.
+          schema: {type: string, enum: [queued]}
       requestBody: {$ref: "#/components/requestBodies/JobIds"}
       responses:
         "200": {$ref: "#/components/responses/Batch"}
@@ -420,6 +425,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/cluster/recover:
     post:
       summary: End this node's wait for absent nodes or lost job stores
@@ -441,6 +447,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/cluster/configuration:
     get:
       summary: The newest committed list of nodes
@@ -485,13 +492,14 @@ paths:
             schema: {$ref: "#/components/schemas/Revocation"}
       responses:
         "200":
-          description: A majority stores it. One second later, no healthy node accepts the tokens.
+          description: A majority stores it. One second later, no node accepts the tokens.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Revocation"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/generate:
     post:
       summary: Run one attempt of `neroli generate --config`
@@ -576,6 +584,7 @@ paths:
               schema: {type: string}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
 components:
   securitySchemes:
     token:

@@ -98,6 +98,14 @@ class FailoverTest(MockClusterCase):
         self.assertEqual(bodies, (bodies[0],) * 4)
         self.assertTrue(bodies[0]["entries"][0]["idempotency_key"])
 
+    def test_import_keeps_its_connections_between_batches(self):
+        self.replies = [(200, {"imported_count": 8})] * 100
+        lines = [create_record_line(index) for index in range(1, 129)]
+        backup = self.write_file("backup.json", json.dumps({"neroli_backup": 1, "records": lines}))
+        self.run_neroli("import", backup)
+        self.assertGreaterEqual(len(self.requests), 16)
+        self.assertLessEqual(len({address for _, address, _ in self.requests}), 4)
+
     def test_only_unresolved_entries_are_retried(self):
         self.replies = [create_batch_reply(202, 503, 400), create_batch_reply(202)]
         rows = self.run_json("submit", PARKING, PARKING, PARKING, expected_status=2)
