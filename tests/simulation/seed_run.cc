@@ -23,6 +23,7 @@ constexpr Duration kFileRemovalTimeout = 2min;
 constexpr std::uint64_t kMaxEventsPerNode = 3'000'000;
 
 std::uint64_t count_stalled_attempts() { return get_probe_counts()["engine.stalled_attempt"]; }
+std::uint64_t count_planned_handovers() { return get_probe_counts()["handover_on_driver_request"]; }
 std::uint64_t count_rejected_steps() { return get_probe_counts()["engine.rejected_step"]; }
 
 class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -195,12 +196,15 @@ class SeedRun {
       const JobMetrics metrics = cluster_.get_service(node_id).get_metrics();
       outcome_count += metrics.searches_started + metrics.results_reused;
     }
+    // A driver that is retired as a straggler hands its search over, which repeats no work.
+    outcome_count -= count_planned_handovers() - earlier_handover_count_;
     cluster_.expect_true(outcome_count <= job_count,
                          "expansions: job_count={} has {} searches and reused results", job_count,
                          outcome_count);
   }
 
   const Scenario& scenario_;
+  const std::uint64_t earlier_handover_count_ = count_planned_handovers();
   Cluster cluster_;
   Simulator& simulator_ = cluster_.simulator;
 };
