@@ -73,7 +73,7 @@ describes the current release.
 | [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
 | [Store notes](store-notes.md) | What shows that a store was not rolled back? |
-| [Bootstrap permission](bootstrap-permission.md) | When may empty stores serve? |
+| [Bootstrap permission](bootstrap-permission.md), [undetected old stores](undetected-old-stores.md) | When may empty, old or partial stores serve? |
 | [Roles](roles.md), [deletion](deletion.md) | Who sees a job, and how does it leave every file? |
 | [Resizing](resizing.md) | How do the voters change while jobs run? |
 | [Epoch markers](epoch-markers.md) | Can a restored `cluster.toml` form a second cluster? |

@@ -17,7 +17,8 @@ std::string format_awaited_nodes(std::span<const NodeId> node_ids) {
 std::string format_start_advice(std::span<const NodeId> awaited_ids, bool has_empty_majority) {
   if (!has_empty_majority) return format_awaited_nodes(awaited_ids);
   return fmt::format(
-      "; a majority of the nodes has started without a job store. If they have data, stop them "
+      "; a majority of the nodes has started with an empty or incomplete job store. If they have "
+      "data, stop them "
       "and correct their data directories. To serve the jobs of the other nodes, start those and "
       "run `neroli cluster recover --dir DIR`. If the cluster is new, or every store is lost, run "
       "`neroli cluster bootstrap --dir DIR`{}",

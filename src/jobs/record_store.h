@@ -78,6 +78,13 @@ struct StoredRecord {
   }
 };
 
+// What a process has found at its start that casts doubt on a store which is valid by itself.
+struct StoreProvenance {
+  bool has_lost_log = false;  // The database was separated from its log, and may lack its records.
+  std::string other_note{};   // The node's note, if it was written for another data directory.
+  bool has_other_store = false;  // That directory still has a store.
+};
+
 // One node's durable table of job records, keyed by ID. Blocking and not thread-safe: it is called
 // only on Environment::record_executor. Every method can throw StorageError or CorruptDataError.
 class RecordStore {
@@ -107,6 +114,8 @@ class RecordStore {
   virtual std::string read_note() = 0;
   // When the call returns, read_note of any later process returns `bytes` or no bytes.
   virtual void write_note(const std::string& bytes) = 0;
+  // Only the first call reports anything.
+  virtual StoreProvenance take_provenance() { return {}; }
 
   // Throws CorruptDataError if another program has modified, replaced or deleted the store's files
   // since they were opened. Reads no data.

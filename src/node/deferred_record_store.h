@@ -45,6 +45,7 @@ class DeferredRecordStore final : public RecordStore {
   }
   std::string read_note() override { return get_store().read_note(); }
   void write_note(const std::string& bytes) override { get_store().write_note(bytes); }
+  StoreProvenance take_provenance() override { return get_store().take_provenance(); }
   void verify_files() override { get_store().verify_files(); }
   void scrub_files() override { get_store().scrub_files(); }
   void reopen_files() override { get_store().reopen_files(); }

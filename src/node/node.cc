@@ -13,6 +13,7 @@
 #include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/search_service.h"
+#include "jobs/job_record.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
 #include "node/bootstrap_permission.h"
@@ -190,7 +191,8 @@ void Node::open_record_store() {
     std::optional<StoreNote> note;
     if (!options_.is_temporary) {
       note.emplace(fmt::format("{:016x}:{}", options_.config.cluster_id, options_.node_id),
-                   options_.data_directory);
+                   options_.data_directory,
+                   compute_record_digest(read_peer_secret(options_.config)));
     }
     record_store_.set_store(
         open_sqlite_record_store(

@@ -1,5 +1,6 @@
 #include "storage/job_store_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include <boost/container_hash/hash.hpp>
+#include <boost/endian/conversion.hpp>
 #include <tuple>
 
 #include "base/errors.h"
@@ -192,6 +194,13 @@ void verify_absent_database(const std::filesystem::path& path, bool had_records)
 }
 
 }  // namespace
+
+std::uint32_t read_header_version(const std::filesystem::path& path) {
+  constexpr std::uint64_t kUserVersionOffset = 60;
+  if (read_file_size(path) < sqlite::kPageSize) return 0;
+  const std::string bytes = FileDescriptor(path, O_RDONLY).read_bytes(kUserVersionOffset, 4);
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
 
 sqlite::Database open_job_store_file(const std::filesystem::path& path) {
   const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "base/errors.h"
@@ -12,6 +13,10 @@ class UnknownStoreFormatError : public StorageError {
  public:
   using StorageError::StorageError;
 };
+
+// Returns the format version in the header of a database that is closed, without its log, or 0.
+// Throws StorageError.
+std::uint32_t read_header_version(const std::filesystem::path& path);
 
 // Opens or creates the job store's database, locks it, migrates it to the current format and
 // empties its log. Closing the connection writes no checkpoint. Leaves the files unchanged and

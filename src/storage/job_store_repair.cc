@@ -120,8 +120,17 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
   return !deleted_files.empty();
 }
 
-void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
-                       const std::vector<std::filesystem::path>& previous_paths) {
+bool SetAsideFiles::has_changed() const {
+  const auto differs = [](const std::filesystem::path& file_path,
+                          const StoreFileMonitor::FileStamp& salvaged_stamp) {
+    const StoreFileMonitor::FileStamp stamp = StoreFileMonitor::read_stamp(file_path);
+    return stamp.size > 0 && stamp != salvaged_stamp;
+  };
+  return differs(path, database_stamp) || differs(sqlite::get_log_path(path), log_stamp);
+}
+
+SetAsideFiles salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
+                                const std::vector<std::filesystem::path>& previous_paths) {
   const std::filesystem::path temporary_path = get_partial_copy_path(path);
   const auto read_stamps = [&] {
     std::vector stamps{StoreFileMonitor::read_stamp(path),
@@ -130,12 +139,13 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
       stamps.push_back(StoreFileMonitor::read_stamp(sqlite::get_log_path(previous_path)));
     return stamps;
   };
+  std::vector<StoreFileMonitor::FileStamp> stamps;
   try {
     remove_partial_copy(path);
-    const auto stamps = read_stamps();
+    stamps = read_stamps();
     const std::size_t job_count =
         copy_intact_records(path, unlinked_files, previous_paths, temporary_path);
-    // Nothing reads a file again once it is set aside.
+    // No later process reads a file that is set aside.
     verify_no_store_writer(path, /*min_idle_time=*/{});
     for (const std::filesystem::path& previous_path : previous_paths)
       verify_no_store_writer(previous_path, /*min_idle_time=*/{});
@@ -149,7 +159,7 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
     throw StorageError(message);
   }
   rename_file_durably(temporary_path, get_salvaged_path(path));
-  finish_job_store_salvage(path);
+  return {finish_job_store_salvage(path), stamps[0], stamps[1]};
 }
 
 void rename_corrupt_link_log(const std::filesystem::path& link_path) {
@@ -157,16 +167,16 @@ void rename_corrupt_link_log(const std::filesystem::path& link_path) {
                       sqlite::get_log_path(choose_corrupt_path(link_path, /*has_log=*/true)));
 }
 
-void finish_job_store_salvage(const std::filesystem::path& path) {
+std::filesystem::path finish_job_store_salvage(const std::filesystem::path& path) {
   // It would keep the jobs that are deleted later, and no further salvage need follow.
   remove_partial_copy(path);
-  if (!has_file(get_salvaged_path(path))) return;
+  if (!has_file(get_salvaged_path(path))) return {};
   const std::filesystem::path log_path = sqlite::get_log_path(path);
   if (has_file(log_path) && FileDescriptor(log_path, O_RDONLY).get_size() == 0) {
     remove_existing_file(log_path);
   }
   const bool has_log = has_file(log_path);
-  const std::filesystem::path corrupt_path = choose_corrupt_path(path, has_log);
+  std::filesystem::path corrupt_path = choose_corrupt_path(path, has_log);
   if (has_log) rename_file_durably(log_path, sqlite::get_log_path(corrupt_path));
   if (has_file(path)) {
     rename_file_durably(path, corrupt_path);
@@ -176,7 +186,9 @@ void finish_job_store_salvage(const std::filesystem::path& path) {
   }
   spdlog::warn("the damaged job store is kept as {}", corrupt_path.string());
   remove_store_metadata(path);
+  if (has_file(path)) throw StorageError("another program has created " + path.string());
   rename_file_durably(get_salvaged_path(path), path);
+  return corrupt_path;
 }
 
 bool has_corrupt_job_store(const std::filesystem::path& path) {

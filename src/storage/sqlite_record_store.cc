@@ -96,6 +96,32 @@ PreviousFiles read_previous_files(const std::filesystem::path& configured_path,
   return previous;
 }
 
+// What a store that has no log must contain, as its files show before it is opened.
+class LoglessStoreCheck {
+ public:
+  LoglessStoreCheck(const std::filesystem::path& configured_path,
+                    const std::filesystem::path& path) {
+    // Every store of this version has metadata.
+    constexpr std::uint32_t kMinVersionWithMetadata = 5;
+    std::error_code error;  // Opening the store reports it.
+    if (!is_regular_file(path, error) || has_file(sqlite::get_log_path(path))) return;
+    metadata_ = read_store_metadata(path);
+    if (!metadata_) metadata_ = read_store_metadata(configured_path);
+    is_alone_ = !metadata_ && list_links_with_logs(configured_path).empty() &&
+                read_header_version(path) >= kMinVersionWithMetadata;
+  }
+
+  // A database without its other files does not show whether it was closed.
+  bool has_lost_log(JobTable& table) const {
+    return is_alone_ || (metadata_ && table.read_version(metadata_->last_written_id) <
+                                          metadata_->last_written_version);
+  }
+
+ private:
+  std::optional<StoreMetadata> metadata_;
+  bool is_alone_ = false;
+};
+
 // The open database. Its constructor throws like open_job_store_file.
 struct StoreConnection {
   explicit StoreConnection(const std::filesystem::path& path)
@@ -118,7 +144,18 @@ class SqliteRecordStore final : public RecordStore {
         path_(resolve_database_path(configured_path_)),
         restore_directory_(std::move(restore_directory)),
         note_(std::move(note)) {
+    const LoglessStoreCheck check(configured_path_, path_);
     open_connection(/*was_opened=*/false);
+    provenance_.has_lost_log = check.has_lost_log(get_connection().table);
+    if (const auto other_note = note_ ? note_->read_other_note() : std::nullopt) {
+      std::error_code error;
+      provenance_.other_note = other_note->bytes;
+      provenance_.has_other_store =
+          !other_note->directory.empty() &&
+          exists(other_note->directory / configured_path_.filename(), error);
+      if (provenance_.has_other_store)
+        spdlog::warn("this node's last job store is in {}", other_note->directory.string());
+    }
   }
 
   ~SqliteRecordStore() override {
@@ -178,6 +215,8 @@ class SqliteRecordStore final : public RecordStore {
     if (note_) note_->write_bytes(bytes);
   }
 
+  StoreProvenance take_provenance() override { return std::exchange(provenance_, {}); }
+
   void verify_files() override {
     const StoreConnection& connection = get_connection();
     verify_database_path();
@@ -187,6 +226,7 @@ class SqliteRecordStore final : public RecordStore {
   void scrub_files() override {
     StoreConnection& connection = get_connection();
     connection.monitor.scrub_files();
+    verify_set_aside_files();
     if (note_) note_->refresh_bytes();
     if (read_store_metadata(path_) == connection.metadata) return;
     verify_files();
@@ -205,10 +245,12 @@ class SqliteRecordStore final : public RecordStore {
 
   void salvage_files() override {
     connection_.reset();
-    const std::vector<std::filesystem::path> previous_paths =
+    std::vector<std::filesystem::path> previous_paths =
         read_previous_files(configured_path_, path_).paths;
+    if (set_aside_files_ && set_aside_files_->has_changed())
+      previous_paths.push_back(set_aside_files_->path);
     try {
-      salvage_job_store(path_, unlinked_files_, previous_paths);
+      set_aside_files_ = salvage_job_store(path_, unlinked_files_, previous_paths);
     } catch (const DiskFullError& error) {
       if (relink_deleted_files(path_, unlinked_files_)) {
         spdlog::error("{}; the deleted files were written back instead", error.what());
@@ -217,7 +259,7 @@ class SqliteRecordStore final : public RecordStore {
         // An unlinked file occupies its blocks until it is closed.
         spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
         unlinked_files_ = {};
-        salvage_job_store(path_, unlinked_files_, previous_paths);
+        set_aside_files_ = salvage_job_store(path_, unlinked_files_, previous_paths);
       }
     }
     unlinked_files_ = {};
@@ -231,6 +273,13 @@ class SqliteRecordStore final : public RecordStore {
     std::error_code error;
     return unlinked_files_.database &&
            !equivalent(unlinked_files_.database->get_descriptor_path(), path_, error);
+  }
+
+  void verify_set_aside_files() const {
+    if (set_aside_files_ && set_aside_files_->has_changed()) {
+      throw CorruptDataError(fmt::format("another program has written {} after its salvage",
+                                         set_aside_files_->path.string()));
+    }
   }
 
   void verify_database_path() const {
@@ -278,9 +327,12 @@ class SqliteRecordStore final : public RecordStore {
     try {
       // At a start, a recent modification is usually that of the node's previous process.
       verify_no_store_writer(path_, /*min_idle_time=*/std::chrono::seconds(was_opened ? 5 : 0));
-      finish_job_store_salvage(path_);
+      const std::filesystem::path unread_path = finish_job_store_salvage(path_);
+      // A restore may have replaced the files since the salvage read them.
+      if (was_opened && !unread_path.empty()) set_aside_files_ = {unread_path, {}, {}};
       if (unlinked_files_.database || (was_opened && !has_file(path_)))
         throw CorruptDataError("a file was deleted or replaced");
+      verify_set_aside_files();
       const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
       // The target's volume may not be mounted yet.
       if (!link_paths.empty() && !has_file(path_)) {
@@ -314,6 +366,8 @@ class SqliteRecordStore final : public RecordStore {
   std::filesystem::path path_;  // The target of configured_path_, if that is a symbolic link.
   std::function<void()> restore_directory_;
   std::optional<StoreNote> note_;
+  StoreProvenance provenance_;
+  std::optional<SetAsideFiles> set_aside_files_;  // By this process's last salvage.
   StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
 };

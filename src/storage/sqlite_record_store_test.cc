@@ -866,6 +866,39 @@ TEST_F(SqliteRecordStoreTest, AbortsASalvageDuringWhichTheDatabaseIsRestored) {
   EXPECT_EQ(list_rows(*store).size(), 50);
 }
 
+// Without leases, a restore that stalls looks like one that has ended.
+TEST_F(SqliteRecordStoreTest, SalvagesTheRestOfARestoreThatContinuesInASetAsideFile) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 500));
+  const std::string database = read_file(path_);
+  std::filesystem::resize_file(path_, database.size() / 2);
+  const auto store = open_sqlite_record_store(path_);
+  ASSERT_LT(list_rows(*store).size(), 500);
+  store->scrub_files();
+  std::ofstream(get_path(".corrupt"), std::ios::binary | std::ios::app)
+      << database.substr(database.size() / 2);
+  EXPECT_THROW(store->scrub_files(), CorruptDataError);
+  store->reopen_files();
+  EXPECT_EQ(list_rows(*store).size(), 500);
+  store->scrub_files();
+}
+
+TEST_F(SqliteRecordStoreTest, ReportsADatabaseThatWasSeparatedFromItsLog) {
+  for (const bool crashes : {false, true}) {
+    for (const bool keeps_metadata : {false, true}) {
+      remove_all_files();
+      auto store = open_sqlite_record_store(path_);
+      EXPECT_FALSE(store->take_provenance().has_lost_log);
+      store->write_records(create_records(0, 5));
+      crashes ? crash_store(std::move(store)) : store.reset();
+      std::filesystem::remove(get_path("-wal"));
+      if (!keeps_metadata) std::filesystem::remove(get_path("-meta"));
+      EXPECT_EQ(open_sqlite_record_store(path_)->take_provenance().has_lost_log,
+                crashes || !keeps_metadata)
+          << "crashes=" << crashes << " keeps_metadata=" << keeps_metadata;
+    }
+  }
+}
+
 TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfASmallerOne) {
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
   const std::string database = read_file(path_);

@@ -24,7 +24,11 @@ constexpr std::chrono::minutes kNoteRefreshInterval{1};
 constexpr std::size_t kMaxUserNoteCount = 64;
 constexpr std::size_t kMaxRootNoteCount = 2048;
 
-// Precedes the bytes in the key's payload.
+// With it, 64 notes stay within the default quota of 20,000 bytes.
+constexpr std::size_t kMaxNotedPathSize = 128;
+
+// Precedes the bytes in the key's payload. They can be followed by a tag of the secret, the path
+// that has `path_digest`, and one byte with the path's size.
 struct NoteHeader {
   std::int64_t write_time = 0;  // In ticks of the steady clock, which all processes share.
   std::uint64_t path_digest = 0;
@@ -76,34 +80,57 @@ void evict_oldest_notes() {
   }
 }
 
-std::uint64_t compute_path_digest(const std::filesystem::path& path) {
+std::string get_canonical_path(const std::filesystem::path& path) {
   std::error_code error;
-  return compute_record_digest(weakly_canonical(absolute(path), error).native());
+  return weakly_canonical(absolute(path), error);
 }
 
 }  // namespace
 
-StoreNote::StoreNote(std::string_view name, const std::filesystem::path& directory)
+StoreNote::StoreNote(std::string_view name, const std::filesystem::path& directory,
+                     std::uint64_t secret_digest)
     : description_(std::string(kKeyDescriptionPrefix).append(name)),
-      path_digest_(compute_path_digest(directory)) {}
+      directory_(get_canonical_path(directory)),
+      path_digest_(compute_record_digest(directory_)),
+      secret_tag_(fmt::format("{:016x}", secret_digest)) {}
 
-std::string StoreNote::read_bytes() const {
+std::optional<StoreNote::Content> StoreNote::read_content() const {
   possess_user_keyring();
   const std::int64_t key_id =
       ::syscall(SYS_keyctl, KEYCTL_SEARCH, KEY_SPEC_USER_KEYRING, "user", description_.c_str(), 0);
-  if (key_id < 0) return "";
-  const std::string payload = query_key(KEYCTL_READ, key_id);
-  return decode_note_header(payload).path_digest == path_digest_
-             ? payload.substr(sizeof(NoteHeader))
-             : "";
+  const std::string payload = key_id < 0 ? "" : query_key(KEYCTL_READ, key_id);
+  if (payload.size() < sizeof(NoteHeader)) return std::nullopt;
+  Content content{decode_note_header(payload).path_digest, {}, payload.substr(sizeof(NoteHeader))};
+  const std::size_t path_size = static_cast<unsigned char>(payload.back());
+  if (secret_tag_.size() + path_size >= content.bytes.size()) return content;
+  const std::size_t path_offset = content.bytes.size() - path_size - 1;
+  const std::string path = content.bytes.substr(path_offset, path_size);
+  if (compute_record_digest(path) != content.path_digest) return content;
+  const std::size_t tag_offset = path_offset - secret_tag_.size();
+  if (content.bytes.substr(tag_offset).starts_with(secret_tag_)) content.directory = path;
+  content.bytes.resize(tag_offset);
+  return content;
+}
+
+std::string StoreNote::read_bytes() const {
+  const std::optional<Content> content = read_content();
+  return content && content->path_digest == path_digest_ ? content->bytes : "";
+}
+
+std::optional<StoreNote::Content> StoreNote::read_other_note() const {
+  std::optional<Content> content = read_content();
+  if (content && content->path_digest == path_digest_) content.reset();
+  return content;
 }
 
 void StoreNote::write_bytes(std::string bytes) {
   bytes_ = std::move(bytes);
   write_time_ = std::chrono::steady_clock::now();
   const NoteHeader header{write_time_.time_since_epoch().count(), path_digest_};
-  const std::string payload =
+  std::string payload =
       std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes_;
+  if (directory_.size() <= kMaxNotedPathSize)
+    payload.append(secret_tag_ + directory_).push_back(static_cast<char>(directory_.size()));
   const std::int64_t previous_id =
       std::exchange(key_id_, ::syscall(SYS_add_key, "user", description_.c_str(), payload.data(),
                                        payload.size(), KEY_SPEC_USER_KEYRING));

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,19 +18,35 @@ namespace neroli {
 // always absent. Not thread-safe.
 class StoreNote {
  public:
+  struct Content {
+    std::uint64_t path_digest = 0;
+    std::filesystem::path directory;
+    std::string bytes;
+  };
+
   // `name` identifies the node. A note that was written for another `directory` reads as absent.
-  StoreNote(std::string_view name, const std::filesystem::path& directory);
+  // `secret_digest` distinguishes clusters that have one name, as those without a nonce do.
+  StoreNote(std::string_view name, const std::filesystem::path& directory,
+            std::uint64_t secret_digest = 0);
 
   // Returns no bytes if the note is absent.
   [[nodiscard]] std::string read_bytes() const;
+  // Returns the note of this node if it was written for another directory. That directory is empty
+  // if its path is long, if the note has another `secret_digest`, or if release 0.5.0 has written
+  // it.
+  [[nodiscard]] std::optional<Content> read_other_note() const;
   // Throws StorageError if the earlier bytes remain readable.
   void write_bytes(std::string bytes);
   // Repeats the last write if it is a minute old, so that a running node's note is evicted last.
   void refresh_bytes();
 
  private:
+  [[nodiscard]] std::optional<Content> read_content() const;
+
   std::string description_;
+  std::string directory_;  // Canonical.
   std::uint64_t path_digest_;
+  std::string secret_tag_;
   std::string bytes_;
   std::chrono::steady_clock::time_point write_time_;
   std::int64_t key_id_ = 0;  // Of the last write: -1 if it has failed, and 0 before the first.

@@ -96,7 +96,9 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.initialize_cluster()
         job_id = self.run_node("--data-dir", "data")
         for path in ("date", "date", "daat"):
-            self.run_node("--data-dir", path)
+            process = self.start_node_on_empty_store(path)
+            process.kill()
+            process.wait()
             errors = self.run_cluster("up", expected_status=2).stderr
             self.assertIn(f"job store in {self.directory / 'data'}.", errors)
         self.set_data_directory(self.directory / "data")
@@ -200,14 +202,14 @@ class ForegroundNodeTest(DataDirectoryCase):
         self.run_node("--data-dir", "data", config="copy/cluster.toml")
         self.assert_up_serves_nothing()
 
-    def start_node_on_empty_store(self, prefix=(BINARY,)):
-        """Returns once the node waits for the operator."""
-        self.start_process(
-            "node", "--config", CONFIG, "--id", 0, "--data-dir", "new", prefix=prefix
-        )
+    def start_node_on_empty_store(self, path="new", prefix=(BINARY,)):
+        """Returns its process once the node waits for the operator."""
+        options = ("--config", CONFIG, "--id", 0, "--data-dir", path)
+        process = self.start_process("node", *options, prefix=prefix)
         wait_until(
             lambda: "cluster bootstrap" in self.get_cluster_output("status"), "the node waits"
         )
+        return process
 
     def test_files_of_a_new_cluster_start_it_only_once(self):
         self.initialize_cluster()
@@ -334,7 +336,7 @@ class LocalServiceTest(DataDirectoryCase):
         self.run_service()
         next(SERVICE_DIRECTORY.glob("cluster-*")).unlink()
         SERVICE_DIRECTORY.chmod(0)
-        self.assertIn("without a job store", self.run_unprivileged("up", 3))
+        self.assertIn("with an empty or incomplete job store", self.run_unprivileged("up", 3))
 
     def test_up_refuses_a_store_that_a_readable_service_of_an_earlier_release_has_outdated(self):
         self.initialize_cluster()
@@ -352,7 +354,7 @@ class LocalServiceTest(DataDirectoryCase):
         self.run_service()
         for path in SERVICE_DIRECTORY.glob("jobs.db*"):
             path.unlink()
-        self.assertIn("without a job store", self.run_unprivileged("up", 3))
+        self.assertIn("with an empty or incomplete job store", self.run_unprivileged("up", 3))
 
     def test_up_refuses_beside_a_running_service(self):
         self.initialize_cluster(node_count=3)

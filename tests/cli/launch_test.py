@@ -48,6 +48,31 @@ class UsedDirectoryTest(CommandTest):
         self.assertIn("are lost", self.run_cluster("recover").stderr)
         self.run_neroli("result", self.job_id)
 
+    def test_abandoned_stores_do_not_serve_in_place_of_their_newer_copies(self):
+        shutil.copytree(self.directory / "main", self.directory / "copy")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "copy")
+        self.run_neroli("cluster", "up", "--dir", "copy")
+        job_id = self.run_json("solve", PARKING, "--config", self.config)[0]["id"]
+        self.run_neroli("cluster", "down", "--dir", "copy")
+        for _ in range(2):
+            self.assert_up_waits_for_operator()
+            self.run_cluster("down")
+        self.assertIn("copy/node-0", (self.directory / "main/node-0.log").read_text())
+        self.run_neroli("cluster", "up", "--dir", "copy")
+        self.run_neroli("result", job_id)
+
+    def test_databases_without_their_logs_do_not_serve(self):
+        self.run_cluster("up")
+        self.run_json("solve", PARKING, "--config", self.config)
+        for process_id in find_processes(self.directory / "main"):
+            os.kill(process_id, signal.SIGKILL)
+        self.run_cluster("down")
+        for path in list(self.directory.glob("main/node-?/jobs.db-*")):
+            path.unlink()
+        for _ in range(2):
+            self.assert_up_waits_for_operator()
+            self.run_cluster("down")
+
     def test_node_that_cannot_start_leaves_the_others_running(self):
         (self.directory / "main/node-0.log").unlink()
         (self.directory / "main/node-0.log").mkdir()

@@ -87,7 +87,7 @@ class CommandTest(unittest.TestCase):
     def assert_up_waits_for_operator(self, *arguments):
         """Leaves the nodes running."""
         errors = self.run_cluster("up", *arguments, expected_status=3).stderr
-        self.assertIn("a majority of the nodes has started without a job store", errors)
+        self.assertIn("with an empty or incomplete job store", errors)
 
     def run_json(self, *arguments, expected_status=0):
         output = self.run_neroli(*arguments, "--json", expected_status=expected_status).stdout

@@ -65,7 +65,8 @@ class CatchUpTest : public testing::Test {
     EXPECT_FALSE(wait_for_health(1, 30s));
     for (const NodeId node : {0, 1, 2}) {
       EXPECT_THAT(std::get<ServiceError>(cluster_.get_job(node, job_id)).message,
-                  testing::HasSubstr("a majority of the nodes has started without a job store"));
+                  testing::HasSubstr(
+                      "a majority of the nodes has started with an empty or incomplete job store"));
     }
   }
 
@@ -373,6 +374,18 @@ TEST_F(CatchUpTest, EmptyMajorityServesAllJobsOnceItsStoresReturn) {
   start_nodes({0});
   cluster_.wait_until_healthy();
   EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, StoresThatAreRestoredUnderRunningNodesWaitForTheOperator) {
+  cluster_.solve_job(2, "earlier");
+  const MemoryRecordStore partial_store = cluster_.get_store(2);
+  const std::string id = solve_without_node_2_and_stop();
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
+  cluster_.may_bootstrap = false;
+  start_nodes({0, 1, 2});
+  expect_wait_for_operator(id);
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node).overwrite_files(partial_store);
+  expect_wait_for_operator(id);
 }
 
 TEST_F(CatchUpTest, EmptyStoresOfAUsedClusterServeOnlyAfterABootstrap) {

@@ -57,7 +57,9 @@ void Replica::finish_load(StoreContents contents) {
   // After the first load, the process itself knows what the store must hold.
   if (!has_index_) state_.has_complete_history = contents.state.has_complete_history;
   if (has_lost_data) state_.has_complete_history = false;
-  state_.is_established = contents.state.is_established || state_.has_complete_history;
+  // Files that appear under a running process can be the first part of a restore.
+  state_.is_established = state_.has_complete_history ||
+                          (contents.state.is_established && (!has_index_ || state_.is_established));
   state_.boot_table.merge_table(expected_table);
   state_.capacities = contents.state.capacities;
   set_synced_state(std::move(contents.state));

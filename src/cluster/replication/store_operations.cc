@@ -66,6 +66,18 @@ bool matches_note(const StoreDigests& digests, const std::string& note) {
          std::ranges::count(noted, digests.boot_digest, &StoreDigests::boot_digest) > 0;
 }
 
+// A store that matches the note of another directory was moved or copied whole. Logs the cause.
+bool is_incomplete_store(const StoreProvenance& provenance, const StoreDigests& digests) {
+  if (matches_note(digests, provenance.other_note)) return false;
+  if (provenance.has_lost_log) {
+    spdlog::error("jobs.db was separated from its jobs.db-wal, so it counts as an empty store");
+    return true;
+  }
+  if (provenance.other_note.empty() || !provenance.has_other_store) return false;
+  spdlog::error("this store differs from the node's last one, so it counts as an empty store");
+  return true;
+}
+
 StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_bytes,
                             bool is_salvaged) {
   // GCC 12 destroys the members of a nested aggregate twice if a later initializer throws.
@@ -89,9 +101,16 @@ StoreContents read_contents(RecordStore& store, std::size_t max_name_suffix_byte
     if (!is_ended_state(record->version.state)) contents.unfinished_records.push_back(record);
   });
   contents.state = decode_replica_state(store.read_replica_state().value_or(""), contents);
-  contents.state.has_complete_history =
-      matches_note({contents.index.get_root_digest(), contents.state.boot_table.compute_digest()},
-                   store.read_note());
+  const StoreDigests digests{contents.index.get_root_digest(),
+                             contents.state.boot_table.compute_digest()};
+  contents.state.has_complete_history = matches_note(digests, store.read_note());
+  const StoreProvenance provenance = store.take_provenance();
+  if (contents.state.is_established && !contents.state.has_complete_history &&
+      is_incomplete_store(provenance, digests)) {
+    // The next process would find no evidence of that.
+    contents.state.is_established = false;
+    store.write_replica_state(encode_replica_state(contents.state));
+  }
   // The last process can have stopped between a tombstone and this call.
   store.erase_free_space();
   return contents;

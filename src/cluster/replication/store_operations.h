@@ -22,8 +22,9 @@ struct ReplicaState {
   BootTable boot_table;
   std::vector<std::uint64_t> capacities =
       {};  // See Membership::get_capacities. Only speed depends on them.
-  // The store has been marked at some time. Until then, it may lack any record that this node has
-  // acknowledged, even if it has merged some.
+  // The store has been marked since it was created, restored under its process, or found to be
+  // incomplete. Until then, it may lack any record that this node has acknowledged, even if it has
+  // merged some.
   bool is_established = false;
   bool operator==(const ReplicaState&) const = default;
 };
