@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "jobs/job.h"
+#include "node/cluster_directory.h"
 #include "puzzle/text.h"
 #include "storage/file_descriptor.h"
 
@@ -117,7 +118,7 @@ void write_client_tokens(const ClusterConfig& config, const ApiTokens& tokens) {
       throw InputError(fmt::format("token name {:?} {}", name, describe_token_name_rule()));
     }
   }
-  write_file_durably(get_client_tokens_path(config), text + format_token_lines(tokens),
+  write_cluster_file(get_client_tokens_path(config), text + format_token_lines(tokens),
                      kSecretFileMode);
 }
 

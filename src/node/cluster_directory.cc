@@ -1,6 +1,8 @@
 #include "node/cluster_directory.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <limits>
@@ -186,8 +188,24 @@ std::string replace_nodes(const std::string& config_text, const ClusterConfig& c
 
 std::string generate_credential() { return generate_random_hex(32); }
 
+void replace_with_owner(const std::filesystem::path& path,
+                        const std::function<void()>& replace_file) {
+  struct stat status{};
+  const bool has_owner =
+      ::stat(path.c_str(), &status) == 0 ||
+      ::stat((path.parent_path() / kClusterConfigFileName).c_str(), &status) == 0;
+  replace_file();
+  // Only root can give a file away.
+  if (has_owner) std::ignore = ::chown(path.c_str(), status.st_uid, status.st_gid);
+}
+
+void write_cluster_file(const std::filesystem::path& path, std::string_view contents,
+                        unsigned mode) {
+  replace_with_owner(path, [&] { write_file_durably(path, contents, mode); });
+}
+
 void write_credential(const std::filesystem::path& path, const std::string& credential) {
-  write_file_durably(path, credential + "\n", kSecretFileMode);
+  write_cluster_file(path, credential + "\n", kSecretFileMode);
 }
 
 void require_generated_certificate(const std::filesystem::path& directory,
@@ -217,8 +235,8 @@ void write_new_certificate(const std::filesystem::path& directory,
   }
   if (https_hosts.empty()) return;
   const CertificateFiles files = create_self_signed_certificate(https_hosts);
-  write_file_durably(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
-  write_file_durably(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+  write_cluster_file(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
+  write_cluster_file(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
 }
 
 void require_extensible_certificate(const ClusterConfig& config,
@@ -238,7 +256,7 @@ void extend_certificate(const ClusterConfig& config, const std::vector<NodeConfi
   require_extensible_certificate(config, nodes);
   const std::set<std::string> hosts = list_uncertified_hosts(config, nodes);
   if (hosts.empty()) return;
-  write_file_durably(config.http_certificate_file,
+  write_cluster_file(config.http_certificate_file,
                      append_self_signed_certificate(read_certificate_files(config), hosts),
                      kPublicMode);
 }
@@ -261,7 +279,7 @@ ClusterConfig initialize_cluster_directory(const std::filesystem::path& director
       !std::filesystem::exists(directory / kPrivateKeyFileName)) {
     write_new_certificate(directory, nodes);
   }
-  write_file_durably(config_file, format_config(nodes), kPublicMode);
+  write_cluster_file(config_file, format_config(nodes), kPublicMode);
   return load_cluster_config(config_file);
 }
 

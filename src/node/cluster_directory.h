@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "node/cluster_config.h"
@@ -37,6 +39,15 @@ std::string replace_nodes(const std::string& config_text, const ClusterConfig& c
 
 // Returns a random token or secret.
 std::string generate_credential();
+
+// Calls `replace_file`, and gives `path` its previous owner, or else that of the cluster.toml
+// beside it. The nodes must still be able to read a file that root has written.
+void replace_with_owner(const std::filesystem::path& path,
+                        const std::function<void()>& replace_file);
+
+// Like write_file_durably, with replace_with_owner.
+void write_cluster_file(const std::filesystem::path& path, std::string_view contents,
+                        unsigned mode);
 
 // Replaces `path` by a file of mode 0600. Throws StorageError.
 void write_credential(const std::filesystem::path& path, const std::string& credential);

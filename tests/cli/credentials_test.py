@@ -1,12 +1,15 @@
 """Tokens, the secret and the certificate change while the nodes run."""
 
+import hashlib
 import http.client
 import json
+import os
 import shutil
 import socket
 import subprocess
 import threading
 import tomllib
+import unittest
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from support import BINARY, NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests
@@ -49,6 +52,23 @@ class RotationTest(CommandTest):
         self.run_cluster("up")
         self.assert_cluster_solves()
 
+    def test_repetition_finishes_a_revocation_that_reached_only_the_file(self):
+        token = self.run_cluster("add-token", "anna").stdout.strip()
+        digest = hashlib.sha256(token.encode()).hexdigest()
+        self.write_file("main/client_tokens", f"anna {digest} revoked\n")
+        self.run_cluster("revoke-token", "anna")
+        self.assert_token_is_refused(token)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can give a file away")
+    def test_files_keep_their_owner_under_root(self):
+        paths = [self.config.with_name(name) for name in ("token", "secret", "launch.json")]
+        for path in (self.config, *paths):
+            os.chown(path, 740, 741)
+        self.run_cluster("rotate", "token", "secret")
+        self.run_cluster("up", *NODE_RESOURCES)
+        for path in (self.config.with_name("client_tokens"), *paths):
+            self.assertEqual((path.stat().st_uid, path.stat().st_gid), (740, 741), path)
+
     def test_restart_applies_replaced_files(self):
         self.write_file("main/token", "t" * 32)
         self.write_file("main/secret", "s" * 32)
@@ -78,7 +98,7 @@ class RotationTest(CommandTest):
         self.run_neroli("solve", PARKING, "--config", self.client_config)
         self.run_cluster("revoke-token", "contractor")
         self.assert_token_is_refused(token)
-        self.run_cluster("revoke-token", "contractor", expected_status=2)
+        self.run_cluster("revoke-token", "nobody", expected_status=2)
         self.run_cluster("add-token", "two words", expected_status=2)
         self.assert_cluster_solves()
 

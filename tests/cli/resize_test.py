@@ -287,6 +287,7 @@ class SshResizeTest(ResizeCase, SshCase):
         self.assertEqual(len(list(old_file.parent.glob("resize-*"))), 1)
         self.assertTrue((old_file.parent / "node-2" / "removed").exists())
         self.run_cluster("restart", "--id", 6)
+        self.run_cluster("up", "--hosts", self.write_file("hosts", "127.0.0.5\n" * 2 + "127.0.0.4"))
         self.assert_healthy_nodes([3, 4, 6])
         self.assert_jobs_survive(load)
 

@@ -54,16 +54,26 @@ std::vector<std::string> erase_token(ApiTokens& tokens, const std::string& token
   return names;
 }
 
+void revoke_in_file(const ClusterConfig& config, const std::string& name, ApiTokens& tokens) {
+  const std::string token = tokens.valid_tokens.at(name).value;
+  for (const std::string& erased_name : erase_token(tokens, token))
+    tokens.revoked_digests[erased_name].insert(compute_token_digest(token));
+  write_client_tokens(config, tokens);
+  if (token == read_api_token(config)) {
+    print_warning("that token is also the main token, which only `cluster rotate token` revokes");
+  }
+}
+
 // Tries each node once. Returns the cause if no majority has confirmed.
 std::optional<std::string> commit_revocation(const ClusterConfig& config,
-                                             const std::string& token_digest) {
+                                             const std::set<std::string>& token_digests) {
   try {
     client::ClusterAccess access = create_cluster_access(config);
     access.retry_timeout = {};
     for (client::Endpoint& endpoint : access.endpoints) endpoint.accepts_expired_certificate = true;
     client::FailoverClient(access).send_request(
         {client::Method::kPost, "/v1/cluster/revocations",
-         client::Json{{"token_digests", client::Json::array({token_digest})}}.dump()},
+         client::Json{{"token_digests", token_digests}}.dump()},
         [](const client::Json& body) { return body.contains("token_digests"); });
     return std::nullopt;
   } catch (const std::runtime_error& error) {
@@ -156,22 +166,17 @@ ExitStatus run_cluster_revoke_token(const Options& options) {
   const ManagedCluster cluster = open_reloadable_cluster(options);
   const std::string& name = options.cluster.token_name;
   ApiTokens tokens = read_client_tokens(cluster.config);
-  if (!tokens.valid_tokens.contains(name)) {
+  if (!tokens.valid_tokens.contains(name) && !tokens.revoked_digests.contains(name)) {
     throw InputError(fmt::format("{} has no token named {:?}",
                                  get_client_tokens_path(cluster.config).string(), name));
   }
-  const std::string token = tokens.valid_tokens.at(name).value;
-  const std::string digest = compute_token_digest(token);
-  for (const std::string& erased_name : erase_token(tokens, token))
-    tokens.revoked_digests[erased_name].insert(digest);
-  write_client_tokens(cluster.config, tokens);
-  if (token == read_api_token(cluster.config)) {
-    print_warning("that token is also the main token, which only `cluster rotate token` revokes");
-  }
-  std::optional<std::string> failure = commit_revocation(cluster.config, digest);
+  // After an interruption, only the file may have the revocation.
+  if (tokens.valid_tokens.contains(name)) revoke_in_file(cluster.config, name, tokens);
+  const std::set<std::string>& digests = tokens.revoked_digests.at(name);
+  std::optional<std::string> failure = commit_revocation(cluster.config, digests);
   const ExitStatus exit_status = reload_credentials(cluster, options);
   // The nodes can have had another main token before the reload.
-  if (failure) failure = commit_revocation(cluster.config, digest);
+  if (failure) failure = commit_revocation(cluster.config, digests);
   if (failure) {
     print_warning(fmt::format(
         "no majority has stored the revocation: {}. Until one runs and a node has the new "

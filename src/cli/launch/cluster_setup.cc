@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -53,9 +52,9 @@ void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) 
     is_equal &= options.local_node_count == nodes.size() && !cluster.settings.uses_ssh;
   }
   if (!options.hosts_file.empty()) {
-    is_equal &=
-        std::ranges::equal(read_hosts_file(options.hosts_file, cluster.settings), nodes, {}, {},
-                           [](const NodeConfig& node) { return node.peer_address.host; });
+    is_equal &= std::ranges::is_permutation(
+        read_hosts_file(options.hosts_file, cluster.settings), nodes, {}, {},
+        [](const NodeConfig& node) { return node.peer_address.host; });
   }
   if (!options.data_parent_directory.empty()) {
     is_equal &= std::ranges::all_of(nodes, [&](const NodeConfig& node) {
@@ -144,9 +143,8 @@ std::vector<std::string> read_hosts_file(const std::string& path, LaunchSettings
 void replace_config_file(const std::filesystem::path& config_file, std::string_view text) {
   struct stat status{};
   check_system_call(stat(config_file.c_str(), &status), config_file.native());
-  replace_file(config_file, text);
-  // Services and clients must still be able to read it, whatever this user and its umask are.
-  std::ignore = chown(config_file.c_str(), status.st_uid, status.st_gid);
+  replace_with_owner(config_file, [&] { replace_file(config_file, text); });
+  // Services and clients must still be able to read it, whatever the umask is.
   std::ignore = chmod(config_file.c_str(), status.st_mode & ALLPERMS);
 }
 

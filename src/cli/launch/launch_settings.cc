@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
+#include "node/cluster_directory.h"
 
 namespace neroli::cli {
 
@@ -42,7 +43,8 @@ std::string format_launch_settings(const LaunchSettings& settings) {
 }
 
 void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings) {
-  replace_file(directory / kLaunchSettingsFileName, format_launch_settings(settings));
+  const std::filesystem::path path = directory / kLaunchSettingsFileName;
+  replace_with_owner(path, [&] { replace_file(path, format_launch_settings(settings)); });
 }
 
 void try_save_launch_settings(const std::filesystem::path& directory,
