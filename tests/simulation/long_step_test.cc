@@ -72,6 +72,21 @@ class LongStepTest : public ::testing::TestWithParam<std::optional<std::uint64_t
   std::optional<RunningJob> job_;
 };
 
+// The second job takes the last machine, which stays an idle member of the first.
+TEST_P(LongStepTest, MemberLeavesBesideADeadIdleMember) {
+  start_job(5);
+  const std::string job_id = job_->wait_for_depth(0, 0).id;
+  job_->submit_job(4, {.force = true}, JobPriority::kLow);
+  job_->select_job(job_id);
+  job_->wait_for_job(0, [](const Job& job) { return job.progress.value().node_count == 4; });
+  job_->wait_for_depth(0, get_depth() + 2);
+  enter_long_step();
+  job_->simulator.crash_node(4);
+  stop_node(2);
+  EXPECT_EQ(job_->count_probes("engine.handover_timeout"), 0);
+  expect_no_repeated_work(0);
+}
+
 TEST_P(LongStepTest, MemberLeavesWithinAStep) {
   start_job(3);
   enter_long_step();

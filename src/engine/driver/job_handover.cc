@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/probe.h"
@@ -54,12 +55,17 @@ void JobDriver::schedule_interruption(Duration delay) {
     wire::SearchCall call = create_activity_query();
     call.mutable_query_activity()->set_stops_lookahead(true);
     const std::vector<NodeId> member_ids = list_member_node_ids(state_);
-    node_.call_nodes(call, member_ids,
-                     bind_to_attempt([this, member_ids](const GatherReplies& replies) {
-                       if (replies.size() == member_ids.size())
-                         interrupt_members(replies, member_ids);
+    // An idle member has no lookahead, and no round notices its failure.
+    const auto has_active_replies =
+        [member_ids, width = std::max(width_, state_.width())](const GatherReplies& replies) {
+          return std::ranges::all_of(member_ids | std::views::take(width),
+                                     [&](NodeId node_id) { return replies.contains(node_id); });
+        };
+    node_.call_nodes(call, member_ids, bind_to_attempt([=, this](const GatherReplies& replies) {
+                       if (has_active_replies(replies)) interrupt_members(replies, member_ids);
                        schedule_interruption(tuning_.interruption_delay);
-                     }));
+                     }),
+                     has_active_replies);
   };
   attempt_->interruption_timer =
       environment_.clock->start_timer(delay, bind_to_attempt(stop_lookahead));
