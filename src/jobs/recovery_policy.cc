@@ -81,10 +81,19 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
       unreadable_id ? "repair or replace that disk" : "add disk space, memory or nodes";
   // Several disks fail one after another, and some may work again: they get one later retry. So
   // does an unreadable one.
-  if (failed_count == node_count && ((node_count == 1 && !unreadable_id) || is_repeated))
-    return {RecoveryAction::kFail, fmt::format("{}; {}", cause, remedy)};
-  if (2 * failed_count > node_count && failed_count + absent_count == node_count && is_repeated &&
-      situation.storage_wait_time >= kAbsentNodeTimeout) {
+  const bool have_all_failed =
+      failed_count == node_count && ((node_count == 1 && !unreadable_id) || is_repeated);
+  const bool has_majority_failed = 2 * failed_count > node_count;
+  const bool has_timed_out = has_majority_failed && failed_count + absent_count == node_count &&
+                             is_repeated && situation.storage_wait_time >= kAbsentNodeTimeout;
+  // Each retry can advance by a depth, so the waits end once they have cost as much as a new start.
+  const bool is_new_start_cheaper =
+      has_majority_failed && situation.storage_wait_time > situation.search_time;
+  if (situation.is_disturbed && !unreadable_id &&
+      (have_all_failed || has_timed_out || is_new_start_cheaper))
+    return {RecoveryAction::kStartAgain, cause};
+  if (have_all_failed) return {RecoveryAction::kFail, fmt::format("{}; {}", cause, remedy)};
+  if (has_timed_out) {
     return {RecoveryAction::kFail,
             fmt::format("{}, and no other node has been ready for {} minutes; {}", cause,
                         kAbsentNodeTimeout.count(), remedy)};
@@ -136,7 +145,7 @@ RecoveryDecision decide_recovery(const RecoverySituation& situation) {
     RecoveryDecision decision = decide_without_memory(situation);
     if (decision.action != RecoveryAction::kRun) return decision;
   }
-  if (driver.storage_fault) return decide_without_storage(situation);
+  if (driver.storage_fault && !situation.can_driver_idle) return decide_without_storage(situation);
   if (situation.mismatch_count < kMaxMismatchCount) return {};
   return {RecoveryAction::kFail,
           fmt::format("{} attempts without progress have failed a consistency check ({}); this is "

@@ -39,6 +39,11 @@ struct RecoverySituation {
   // The history: how long the job has waited for a larger node, and for a working disk.
   Duration memory_wait_time{};
   Duration storage_wait_time{};
+  // Other machines, such as workers, can take all ranges of a driver whose disk is full.
+  bool can_driver_idle = false;
+  // A replay or the absence of a machine can have filled the disks.
+  bool is_disturbed = false;
+  Duration search_time{};  // That a new start would discard.
   // The attempts since the last progress whose data was inconsistent, and the last one's cause.
   std::uint32_t mismatch_count = 0;
   std::string mismatch_detail = {};
@@ -48,6 +53,7 @@ enum class RecoveryAction : std::uint8_t {
   kRun,
   kHandOver,
   kWaitForStorage,
+  kStartAgain,         // At depth 0, on all machines, and with empty disks.
   kWaitForRestart,     // Of a larger node. The wait is short, so the search stays started.
   kWaitForLargerNode,  // The job holds no resources meanwhile.
   kFail,
@@ -62,7 +68,8 @@ struct RecoveryDecision {
 // Decides how a job continues on its driver. The fittest node drives. Fitness is, in this order:
 // being able to run the job, having min_capacity_bytes, not stopping, and not leaving. If that node
 // is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
-// It also fails if its attempts keep ending in a mismatch. Performs no I/O and reads no clock.
+// Full disks fail only an undisturbed search. A job also fails if its attempts keep ending in a
+// mismatch. Performs no I/O and reads no clock.
 RecoveryDecision decide_recovery(const RecoverySituation& situation);
 
 // One way for a search to reach its newest state again: the members replay the lost parts of some

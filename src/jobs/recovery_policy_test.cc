@@ -49,6 +49,31 @@ TEST_F(RecoveryPolicyTest, RecurringMismatchFailsTheJobWithItsCause) {
   EXPECT_EQ(get_action(), kHandOver) << "the driver's disk can be the cause";
 }
 
+TEST_F(RecoveryPolicyTest, FullDisksFailOnlyAnUndisturbedSearch) {
+  for (const NodeId node_id : {0, 1, 2, 0, 1, 2}) fail_disk(node_id);
+  EXPECT_EQ(get_action(), kFail);
+  situation.is_disturbed = true;
+  EXPECT_EQ(get_action(), kStartAgain);
+}
+
+TEST_F(RecoveryPolicyTest, DisturbedSearchWaitsForDiskSpaceAsLongAsItHasRun) {
+  crash_node(2);
+  for (const NodeId node_id : {0, 1, 0, 1}) fail_disk(node_id);
+  situation.is_disturbed = true;
+  situation.search_time = situation.storage_wait_time = 2min;
+  EXPECT_EQ(get_action(), kWaitForStorage);
+  situation.storage_wait_time += 1s;
+  EXPECT_EQ(get_action(), kStartAgain);
+}
+
+TEST_F(RecoveryPolicyTest, DriverWithAFullDiskRunsIdleOnlyWithoutASuccessor) {
+  situation.can_driver_idle = true;
+  fail_disk(0);
+  EXPECT_EQ(get_action(), kHandOver);
+  for (const NodeId node_id : {1, 2}) fail_disk(node_id);
+  EXPECT_EQ(get_action(), kRun);
+}
+
 TEST_F(RecoveryPolicyTest, HealthyDriverRuns) {
   nodes[1].capacity_bytes = 200;
   EXPECT_EQ(get_action(), kRun);

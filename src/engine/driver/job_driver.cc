@@ -80,6 +80,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
   invite.set_driver_capacity_bytes(
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
+  invite.set_discards_search(discards_search_);
   invite.set_excludes_unreadable_disks(std::exchange(excludes_unreadable_disks_, false));
   attempt_->omits_outputs = state_.suspension() == wire::SUSPENSION_COMPLETE;
   invite.set_omits_outputs(attempt_->omits_outputs);
@@ -130,6 +131,7 @@ wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
   attempt_->snapshot_schedule.add_directives(state_, directives);
   share_.add_directives(state_, environment_.clock->get_time(), directives);
+  if (attempt_->is_driver_idle) directives.set_is_driver_idle(true);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
     if (optimal_solutions_) *directives.mutable_optimal_solutions() = *optimal_solutions_;

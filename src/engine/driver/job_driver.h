@@ -78,6 +78,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool omits_outputs = false;
     bool is_replaying = false;
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
+    bool is_driver_idle = false;           // Its disk is full, and no node can replace it.
     bool may_need_draining_nodes = false;  // Until all members have ended the replay.
     std::function<void()> continue_on_share;
     std::unique_ptr<Timer> pause_notification_timer;
@@ -192,6 +193,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
+  bool discards_search_ = false;            // Until the search has started again.
   bool excludes_unreadable_disks_ = false;  // In the next attempt only.
   bool is_waiting_for_tables_ = false;
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.

@@ -22,6 +22,8 @@ constexpr Duration kMaxFallbackDelay = std::chrono::seconds(60);
 // A driver that has asked for a successor asks again after this time.
 constexpr Duration kDriverChangeDelay = std::chrono::seconds(1);
 constexpr Duration kStorageRetryDelay = std::chrono::seconds(30);
+// A driver whose disk fails this often without progress cannot even drive without ranges.
+constexpr std::uint32_t kMaxIdleStorageFailureCount = 4;
 
 bool has_removal_snapshot(const InviteReplies& replies) {
   return std::ranges::any_of(replies, [](const auto& reply) {
@@ -102,17 +104,21 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
           "or submit the puzzle with representation=auto",
       .memory_wait_time = now - memory_wait_start_time_.value_or(now),
       .storage_wait_time = now - storage.first_decline_time.value_or(now),
+      .search_time =
+          std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),
       .mismatch_count = failure_policy_.get_mismatch_count(),
       .mismatch_detail = failure_policy_.get_mismatch_detail()};
-  if (request_.options.representation == RepresentationKind::kAuto) {
-    situation.fallback_delay = std::min<Duration>(
-        std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),
-        kMaxFallbackDelay);
-  }
+  if (request_.options.representation == RepresentationKind::kAuto)
+    situation.fallback_delay = std::min(situation.search_time, kMaxFallbackDelay);
   for (NodeCondition& node : situation.nodes) node.is_reachable = false;
   for (const auto& [node_id, time] : node_.get_absence_times())
     situation.nodes.at(node_id).absence_time = time;
+  const wire::InviteReply& own_reply = input.replies.at(environment_.node_id);
+  situation.can_driver_idle = input.members.size() - input.draining_node_count > 1 &&
+                              own_reply.storage_failure().cause() == wire::FAILURE_CAUSE_DISK &&
+                              own_reply.storage_failure_count() < kMaxIdleStorageFailureCount;
   for (const auto& [node_id, reply] : input.replies) {
+    situation.is_disturbed |= reply.is_disturbed();
     if (!environment_.configuration->contains(node_id)) continue;
     NodeCondition& node = situation.nodes[node_id];
     node.capacity_bytes = reply.capacity_bytes();
@@ -138,6 +144,12 @@ void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituatio
     return schedule_recovery(kDriverChangeDelay);
   }
   if (decision.action == RecoveryAction::kFail) return fail_job(std::move(decision.message));
+  if (decision.action == RecoveryAction::kStartAgain) {
+    record_probe("engine.start_again_with_empty_disks");
+    spdlog::warn("job {}: {}; starting again on all machines", request_.job_id, decision.message);
+    discards_search_ = is_waiting_for_storage_ = true;
+    return schedule_recovery({});
+  }
   if (decision.action == RecoveryAction::kWaitForLargerNode) {
     // Unlike end_job, this keeps the log, from which a larger node resumes.
     stop_job();
@@ -212,20 +224,21 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   });
   selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
                            selection.draining_nodes.end());
-  RecoveryInput input{.replies = std::move(selection.replies),
-                      .members = std::move(selection.members),
-                      .draining_node_count = selection.draining_nodes.size(),
-                      .known_counters = state_.counters(),
-                      .has_started = state_.members_size() > 0,
-                      .known_epoch = known_epoch_,
-                      .job_digest = compute_job_digest(attempt_->member->get_invite()),
-                      .representation_kind = static_cast<std::uint32_t>(representation_),
-                      .is_solution_known = !solution_keys_.empty(),
-                      .has_machines = share_.get_share() && !share_.is_share_empty(),
-                      .first_rejected_step = failure_policy_.get_first_rejected_step(),
-                      .rejected_steps = failure_policy_.get_rejected_steps(),
-                      .units = node_.get_job(request_.job_id)->units,
-                      .continuations = std::move(selection.continuations)};
+  RecoveryInput input{
+      .replies = std::move(selection.replies),
+      .members = std::move(selection.members),
+      .draining_node_count = selection.draining_nodes.size(),
+      .known_counters = state_.counters(),
+      .has_started = state_.members_size() > 0,
+      .known_epoch = known_epoch_,
+      .job_digest = compute_job_digest(attempt_->member->get_invite()),
+      .representation_kind = static_cast<std::uint32_t>(representation_),
+      .is_solution_known = !solution_keys_.empty(),
+      .has_machines = share_.get_share() && !share_.is_share_empty(),
+      .first_rejected_step = discards_search_ ? 0 : failure_policy_.get_first_rejected_step(),
+      .rejected_steps = failure_policy_.get_rejected_steps(),
+      .units = node_.get_job(request_.job_id)->units,
+      .continuations = std::move(selection.continuations)};
   // All nodes have then lost the analysis, and with it the job's own search.
   input.has_started |= !analysis_ && has_removal_snapshot(input.replies);
   std::vector<NodeId> replied_ids;  // A starved node lists no entries.
@@ -248,6 +261,8 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   if (is_driver_cut_off(input.members.size() - input.draining_node_count,
                         selection.unreachable_ids.size()))
     request_driver_change();
+  input.is_driver_idle = attempt_->is_driver_idle = situation.can_driver_idle;
+  if (input.is_driver_idle) record_probe("engine.drive_with_full_disk");
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {
@@ -263,6 +278,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
   }
   outage_start_time_.reset();
+  discards_search_ = false;
   if (plan.is_recovery) {
     record_probe("engine.recovery");
     ++environment_.search_metrics.recovery_count;

@@ -68,36 +68,39 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
   return states;
 }
 
-void choose_widths(const wire::SearchState& state, bool has_machines, const NodeResources& node,
-                   PlannedReplay& replay) {
+void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
+                   const NodeResources& node, PlannedReplay& replay) {
   wire::ReplayPlan& plan = replay.plan;
+  const bool may_widen = input.has_machines || !needs_share_to_widen(state);
+  const std::uint32_t min_width = input.is_driver_idle ? 2 : 1;
+  const std::uint32_t open_width = std::clamp(state.width(), min_width, plan.member_count());
+  const auto find_width = [&](std::uint64_t frontier_size) {
+    return std::max<std::uint32_t>(
+        min_width,
+        find_fastest_width({.frontier_size = frontier_size,
+                            .member_count = may_widen ? plan.member_count() : open_width,
+                            .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)},
+                           node.tuning));
+  };
+  // The lost steps can be far wider than the open one.
+  const std::uint32_t replay_width =
+      find_width(replay.replayed_load / kLoadPerPosition / plan.steps_size());
   // Widening by the ordinary rounds takes three of them, which repeated failures may not leave.
-  const std::uint64_t useful_width =
-      find_fastest_width({.frontier_size = get_frontier_size(state),
-                          .member_count = plan.member_count(),
-                          .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)},
-                         node.tuning);
-  const bool uses_all = useful_width == plan.member_count() &&
-                        plan.member_count() <= 2 * state.width() &&
-                        (has_machines || !needs_share_to_widen(state));
-  plan.set_resume_width(uses_all ? plan.member_count()
-                                 : std::clamp(state.width(), 1U, plan.member_count()));
+  const bool uses_all = find_width(get_frontier_size(state)) == plan.member_count() &&
+                        plan.member_count() <= 2 * state.width();
+  plan.set_resume_width(uses_all ? plan.member_count() : std::max(open_width, replay_width));
   plan.set_previous_width(state.width());
+  plan.set_is_driver_idle(input.is_driver_idle);
   const bool moves_snapshots =
       std::ranges::any_of(plan.steps(0).snapshots(), [&](const wire::SnapshotSource& source) {
-        return source.is_copy() || source.holder() >= plan.resume_width();
+        return !stays_with_holder(plan, plan.steps(0), source);
       });
-  const PartitionPlanInput lost{
-      .frontier_size = replay.replayed_load / kLoadPerPosition / plan.steps_size(),
-      .member_count = plan.resume_width(),
-      .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)};
-  plan.set_replay_width(moves_snapshots ? plan.resume_width()
-                                        : find_fastest_width(lost, node.tuning));
+  plan.set_replay_width(moves_snapshots ? plan.resume_width() : replay_width);
 }
 
 void distribute_replay(const wire::SearchState& state, const RecoveryInput& input,
                        const NodeResources& node, PlannedReplay& replay) {
-  choose_widths(state, input.has_machines, node, replay);
+  choose_widths(state, input, node, replay);
   if (input.units.has_units(state.representation_id())) {
     record_probe("engine.assign_units");
     const double lost_share = input.units.assign_units(node.tuning, replay.plan);

@@ -26,7 +26,8 @@ struct RecoveryInput {
   std::uint64_t job_digest = 0;   // An imported job can have the ID of one with another puzzle.
   std::uint32_t representation_kind = 0;
   bool is_solution_known = false;
-  bool has_machines = false;  // The driver has a share that is not empty.
+  bool has_machines = false;    // The driver has a share that is not empty.
+  bool is_driver_idle = false;  // It gets no range. Another member then exists.
   // The input of this step and of later ones can be wrong.
   std::uint64_t first_rejected_step = ~std::uint64_t{0};
   RejectedSteps rejected_steps = {};

@@ -82,6 +82,7 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
       std::chrono::microseconds(get_sum(summary.counters(), kSaveMicrosecondCounter) / width);
   has_spilled_ |= get_sum(summary.counters(), kSpilledByteCounter) > 0;
   has_full_log_ = get_sum(summary.counters(), kFullLogCounter) > 0;
+  gap_count_ = get_sum(summary.counters(), kLogGapCounter);
   snapshot_bytes_ = get_sum(summary.counters(), kOutputByteCounter) / width;
   free_disk_bytes_ = get_sum(summary.counters(), kFreeDiskByteCounter) / width;
   node_free_disk_bytes_ = UINT64_MAX;
@@ -103,6 +104,7 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
   if (state.pending_checkpoint_step() == state.step()) {
     checkpoint_step_count_ = step_count_;
     checkpoint_time_ = snapshot_time_;
+    checkpoint_gap_count_ = gap_count_;
     checkpoint_bytes_ = snapshot_bytes_;
   }
   write_time_ = {};
@@ -184,6 +186,14 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
          unsaved_time >= std::min(break_even_interval, failure_time / 6);
 }
 
+// Until then, a failure would replay whole steps. A pending checkpoint can precede a member's gap,
+// or be too large for the disks.
+bool SnapshotSchedule::is_gap_checkpoint_due(const wire::SearchState& state) const {
+  return gap_count_ > 0 &&
+         (state.pending_checkpoint_step() == 0 || gap_count_ > checkpoint_gap_count_ ||
+          2 * snapshot_bytes_ < checkpoint_bytes_);
+}
+
 void SnapshotSchedule::add_directives(const wire::SearchState& state,
                                       wire::RoundSummary& directives) const {
   // A search that spills waits for the disk. Any other loses one of its threads to the compression.
@@ -202,8 +212,9 @@ void SnapshotSchedule::add_directives(const wire::SearchState& state,
   const bool has_space =
       state.width() <= 1 ||
       has_space_for_snapshot(free_disk_bytes_, snapshot_bytes_, state.table_load() > 0);
-  directives.set_requests_checkpoint(environment_.roster->get_size() > 1 && has_space &&
-                                     (needs_copy || is_checkpoint_due(state)));
+  directives.set_requests_checkpoint(
+      environment_.roster->get_size() > 1 && has_space &&
+      (needs_copy || is_gap_checkpoint_due(state) || is_checkpoint_due(state)));
   directives.set_keeps_third_copy(needs_third_copy(state));
   // Nodes that are too slow for the copies must not keep every checkpoint from being confirmed.
   const bool replaces_pending =

@@ -33,6 +33,7 @@ class SnapshotSchedule {
   [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool needs_third_copy(const wire::SearchState& state) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
+  [[nodiscard]] bool is_gap_checkpoint_due(const wire::SearchState& state) const;
 
   const Environment& environment_;
   const SearchTuning& tuning_;
@@ -51,6 +52,8 @@ class SnapshotSchedule {
   Duration write_time_{};  // The mean over the members.
   bool has_spilled_ = false;
   bool has_full_log_ = false;
+  std::uint64_t gap_count_ = 0;             // The members for which SearchLog::has_gap holds.
+  std::uint64_t checkpoint_gap_count_ = 0;  // At the last checkpoint.
 };
 
 }  // namespace neroli

@@ -110,6 +110,10 @@ void CopySender::add_entry(const wire::EntryHeader& header) {
   const EntryKey key = get_entry_key(header);
   if (std::exchange(copy_count_, log_->get_copy_count()) < log_->get_copy_count())
     return verify_copies();
+  // A disk that has refused an earlier checkpoint can have room for this one.
+  if (header.is_checkpoint() && !holders_.contains(key)) {
+    for (const NodeId node_id : std::exchange(refusing_ids_, {})) retry_times_.erase(node_id);
+  }
   CopyHolders& holders = holders_[key];
   const std::vector<NodeId>& holder_ids = holders.get_ids();
   if (!holder_ids.empty() && lacks_copy_on_node(header, holder_ids.front())) {
@@ -281,6 +285,7 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   if (environment_.clock->get_time() < counters_->retired_until) return end_transfer(sender);
   if (reply.is_refused()) {
     record_probe("engine.copy_refused");
+    refusing_ids_.insert(sender);
     return fail_transfer(sender, kRefusalDelay);
   }
   if (transfer->reply_count++ > 0) {

@@ -113,6 +113,7 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   std::size_t copy_count_ = 1;  // The log's, at the last add_entry.
   std::set<EntryKey> unconfirmed_keys_;
   std::map<NodeId, TimePoint> retry_times_;
+  std::set<NodeId> refusing_ids_;                          // Since the last checkpoint.
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By receiver.
   std::unique_ptr<Timer> timer_;
 };

@@ -35,6 +35,10 @@ std::uint64_t estimate_index_bytes(const LogEntry& entry) {
 bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
 bool is_snapshot(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_SNAPSHOT; }
 
+std::uint64_t count_free_bytes(const DiskUsage& disk) {
+  return disk.capacity_bytes - std::min(disk.used_bytes, disk.capacity_bytes);
+}
+
 bool is_log_file(const std::string& name) {
   const std::string job_id = get_file_job_id(name);
   return job_id != name && parse_job_id(job_id);
@@ -226,7 +230,7 @@ void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written
 }
 
 std::shared_ptr<EntryWriter> SearchLog::begin_output() {
-  if (has_released_space_) return nullptr;
+  if (release_progress_) return nullptr;
   // A seed needs the step before its own, which must not keep all earlier ones on the disk.
   if (!output_file_ || output_file_bytes_ > std::max(output_bytes_ / 8, 4 * kLargeEntryBytes)) {
     output_file_ = create_file();
@@ -240,7 +244,7 @@ void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& head
   if (is_large) ++unwritten_output_count_;
   writer.finish_entry(std::make_shared<LogEntry>(LogEntry{header}),
                       [this, self = shared_from_this(), is_large](std::optional<LogEntry> written) {
-                        if (written && !is_closed_ && !has_released_space_) {
+                        if (written && !is_closed_ && !release_progress_) {
                           output_file_bytes_ += count_content_bytes(written->content);
                           add_entry(std::move(*written));
                         } else {
@@ -336,6 +340,7 @@ void SearchLog::maintain_files() {
         });
         if (output_bytes_ / 2 <= free_bytes_) return;
         record_probe("engine.discard_full_log");
+        gap_end_step_ = state_.step();
         output_file_ = nullptr;
         remove_entries(is_output);
       });
@@ -353,14 +358,12 @@ bool SearchLog::release_space_for_spills() {
   for (const auto& [key, entry] : entries_)
     byte_count += is_expendable(*entry) ? count_content_bytes(entry->content) : 0;
   // Otherwise the spill has failed for another reason, or would soon fail again.
-  const DiskUsage disk = environment_.file_system->get_usage();
-  const std::uint64_t free_bytes =
-      disk.capacity_bytes - std::min(disk.used_bytes, disk.capacity_bytes);
-  if (has_released_space_ ||
+  const std::uint64_t free_bytes = count_free_bytes(environment_.file_system->get_usage());
+  if (release_progress_ ||
       byte_count < std::max<std::uint64_t>(free_bytes / 8, 8 * node_.tuning.max_frame_size))
     return false;
   record_probe("engine.release_space_for_spills");
-  has_released_space_ = true;
+  release_progress_ = max_progress_;
   output_file_ = nullptr;
   remove_entries(is_expendable);
   // Queued writes still hold their file. The next attempt's spills must wait for its removal.
@@ -378,9 +381,28 @@ bool SearchLog::release_space_for_spills() {
   return true;
 }
 
+// Without progress in between, a failed spill and a release could alternate forever.
+void SearchLog::resume_logging(std::uint64_t run_bytes) {
+  constexpr std::uint64_t kMinFreeBytesPerRunByte = 4;
+  constexpr std::uint64_t kMinFreeShareDivisor = 4;
+  if (!release_progress_) return;
+  const DiskUsage disk = environment_.file_system->get_usage();
+  // Without output entries, no maintenance is due.
+  free_bytes_ = std::min(count_free_bytes(disk), kMaxFreeBytes);
+  if (max_progress_ <= *release_progress_ ||
+      free_bytes_ <
+          std::max(kMinFreeBytesPerRunByte * run_bytes, disk.capacity_bytes / kMinFreeShareDivisor))
+    return;
+  record_probe("engine.resume_logging");
+  release_progress_.reset();
+  gap_end_step_ = state_.step();
+}
+
 bool SearchLog::read_state(const wire::SearchState& state) {
   state_.set_epoch(state.epoch());
   state_.set_step(state.step());
+  max_progress_ = std::max(max_progress_, state.progress());
+  gap_end_step_ = std::min(gap_end_step_, state.step());
   state_.set_node_checkpoint_step(state.node_checkpoint_step());
   const bool has_new_copy_count = state_.keeps_third_copy() != state.keeps_third_copy();
   state_.set_keeps_third_copy(state.keeps_third_copy());
@@ -509,6 +531,8 @@ void SearchLog::remove_written_entries() {
 }
 
 void SearchLog::remove_all_entries() {
+  release_progress_.reset();
+  max_progress_ = gap_end_step_ = 0;
   output_file_ = nullptr;
   trace_file_ = nullptr;
   deferred_entries_.clear();

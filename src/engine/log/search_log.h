@@ -46,7 +46,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void save_kept_snapshot(std::function<void()> completion);
 
   // Returns the writer for the routed runs of one round. The entry exists once finish_output has
-  // written it. Returns nullptr after release_space_for_spills.
+  // written it. Returns nullptr during a release; see release_space_for_spills.
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
   // Runs `completion` once the finished output entries of large steps exist, and released ones have
@@ -93,6 +93,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Removes the saved snapshots that hold a spilled run because their write is pending or failed.
   void remove_spilled_snapshots();
   void remove_deferred_entries();
+  // Also ends a release.
   void remove_all_entries();
   // Removes all entries and files, including those of unfinished writes.
   void close_log();
@@ -108,9 +109,17 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   // For a failed or imminent spill. Removes the entries of abandoned histories. If the output
   // entries and the copies of snapshots take much of the disk, removes them, stores no further
-  // ones, and returns true.
+  // ones until resume_logging does, and returns true.
   bool release_space_for_spills();
-  [[nodiscard]] bool accepts_copies() const { return !has_released_space_; }
+  // Ends such a release if the search has advanced since, and the disk has room for several steps
+  // whose runs on this node take `run_bytes`. Call it after update_checkpoints.
+  void resume_logging(std::uint64_t run_bytes);
+  [[nodiscard]] bool accepts_copies() const { return !release_progress_; }
+  // Returns true if no confirmed checkpoint follows the steps whose output entries were removed for
+  // lack of space, and the log stores such entries again.
+  [[nodiscard]] bool has_gap() const {
+    return !release_progress_ && gap_end_step_ > state_.checkpoint_step();
+  }
 
  private:
   // The sum over all members must not overflow.
@@ -162,14 +171,16 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::uint64_t free_bytes_ = kMaxFreeBytes;
   // The epoch, step, history and checkpoints of the newest state that this node knows.
   wire::SearchState state_;
-  std::optional<std::uint64_t> solution_step_;  // The first known state with a solution.
+  std::uint64_t max_progress_ = 0;
+  std::optional<std::uint64_t> release_progress_;  // During a release: max_progress_ at its start.
+  std::uint64_t gap_end_step_ = 0;                 // See has_gap.
+  std::optional<std::uint64_t> solution_step_;     // The first known state with a solution.
   std::function<void(const wire::EntryHeader&)> handle_protected_entry_;
   TimePoint maintenance_time_;  // When it is next due.
   bool is_saving_snapshot_ = false;
   bool has_new_snapshot_ = false;
   bool is_full_ = false;
   bool keeps_old_outputs_ = true;  // Those before the checkpoint.
-  bool has_released_space_ = false;
   bool is_closed_ = false;
 };
 

@@ -53,7 +53,7 @@ std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
 void AttemptMember::start_search(wire::SearchState state) {
   run_and_advance([&] {
     record_join(state);
-    listed_entries_.clear();
+    job_->listed_entries.clear();
     log_.remove_kept_snapshots();
     table_ = std::make_shared<MemberTable>(get_context(), 0, std::move(state), PartitionPlan{});
     phase_ = Phase::kReady;
@@ -96,6 +96,10 @@ void AttemptMember::unpin_representations() {
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (phase_ == Phase::kFailed) return;
   record_aborted_work(failure);
+  if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
+      failure.cause() != wire::FAILURE_CAUSE_STOPPED &&
+      failure.cause() != wire::FAILURE_CAUSE_HANDOVER)
+    counters_.is_disturbed = true;
   if (failure.cause() == wire::FAILURE_CAUSE_HANDOVER) {
     counters_.has_planned_end = true;
     // The next replay then starts at this step, not at the one before it.
@@ -113,7 +117,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   failure_ = failure;
   links_.close_links(failure);
   unread_frames_.clear();
-  listed_entries_.clear();
+  if (job_->listing_attempt_id == invite_.attempt_id()) job_->listed_entries.clear();
   if (context_) context_->stopper.stop_tasks();
   // The job holds the prepared puzzle, so the context is small.
   context_ = nullptr;
@@ -139,7 +143,7 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
     counters_.has_aborted_tasks =
         running_work_count_ > 0 || lookahead_round_ >= std::max<std::uint64_t>(next_round_, 1);
   if (table_ && phase_ != Phase::kPlanning) {
-    counters_.late_expansion_counts[driver_id_] +=
+    counters_.late_expansion_counts[invite_.driver_boot_id()] +=
         get_sum(table_->discard_lookahead(), kExpandedCounter);
   }
   if (failure.reporter_id() != node_.node_id) return;
@@ -261,10 +265,23 @@ std::shared_ptr<RoundTable> AttemptMember::get_table() const {
   return table_;
 }
 
+void AttemptMember::set_listed_entries(EntryList entries) {
+  if (phase_ != Phase::kIdle || next_round_ > 0) return;
+  job_->listing_attempt_id = invite_.attempt_id();
+  job_->listed_entries = std::move(entries);
+}
+
+EntryList AttemptMember::take_listed_entries() {
+  EntryList entries = std::exchange(job_->listed_entries, {});
+  const bool is_own = std::exchange(job_->listing_attempt_id, 0) == invite_.attempt_id();
+  return is_own ? entries : log_.list_entries();
+}
+
 void AttemptMember::record_join(const wire::SearchState& state) {
   is_alone_ = state.members_size() == 1;
   counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
   counters_.has_planned_end = counters_.has_aborted_tasks = false;
+  counters_.is_disturbed = counters_.is_disturbed.value_or(false);
 }
 
 void AttemptMember::install_join(const wire::Join& join) {
@@ -274,7 +291,7 @@ void AttemptMember::install_join(const wire::Join& join) {
   const Slot slot = find_own_slot(join, environment_);
   round_end_time_ = environment_.clock->get_time();
   phase_ = Phase::kReady;
-  EntryList entries = std::exchange(listed_entries_, {});
+  EntryList entries = take_listed_entries();
   if (!join.has_replay()) {
     table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
                                            decode_partition_plan(join.partition_plan()));
@@ -286,8 +303,8 @@ void AttemptMember::install_join(const wire::Join& join) {
   replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries),
                                           /*can_spill=*/!counters_.storage_failures.last);
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
-  for (const auto& [driver_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
-    counters_.late_expansion_counts[driver_id_] += count;
+  for (const auto& [boot_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
+    counters_.late_expansion_counts[invite_.driver_boot_id()] += count;
   }
 }
 
@@ -324,7 +341,12 @@ void AttemptMember::read_step_cache() {
   } else {
     cache.discard_results();
   }
-  counters_.late_expansion_counts[driver_id_] += cache.take_discarded_count();
+  // Without a recovery, the results of another driver are those of another search.
+  if (get_sum(state.counters(), kRecoveryCounter) > 0)
+    job_->cache_driver_boot_id = invite_.driver_boot_id();
+  counters_
+      .late_expansion_counts[std::exchange(job_->cache_driver_boot_id, invite_.driver_boot_id())] +=
+      cache.take_discarded_count();
 }
 
 void AttemptMember::start_single_task_rounds() {
@@ -340,7 +362,8 @@ void AttemptMember::start_single_task_rounds() {
       [this, trace_entries, count_expansions,
        earlier_count = count_expansions()](const auto& /*failure*/) {
         if (phase_ == Phase::kFailed)
-          counters_.late_expansion_counts[driver_id_] += count_expansions() - earlier_count;
+          counters_.late_expansion_counts[invite_.driver_boot_id()] +=
+              count_expansions() - earlier_count;
         run_and_advance([&] {
           update_metrics(count_expansions() - earlier_count);
           for (LogEntry& entry : *trace_entries)
@@ -445,6 +468,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
 void AttemptMember::keep_snapshot() {
   const wire::SearchState& state = table_->get_state();
   log_.update_checkpoints(state);
+  log_.resume_logging(*context_->run_bytes);
   if (state.saves_snapshot() && has_next_round(state) && table_->get_slot() < state.width()) {
     LogEntry saved = table_->create_snapshot().value();
     saved.header.set_is_checkpoint(state.pending_checkpoint_step() == state.step());

@@ -44,9 +44,14 @@ struct MemberJob {
   std::shared_ptr<CopySender> copy_sender;
   std::shared_ptr<CopyReceiver> copy_receiver;
   StepCache step_cache = {};
+  BootId cache_driver_boot_id = 0;  // Of the last attempt that has begun a round.
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
   UnitHistory units = {};
   Duration last_round_time{};
+  // Of the last invitation, until its member starts. They keep their runs and files, and an attempt
+  // whose driver hands the job over never ends on the invited nodes.
+  std::uint64_t listing_attempt_id = 0;
+  EntryList listed_entries = {};
 };
 
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below
@@ -66,9 +71,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
 
   // Keeps the entries that the driver plans a replay with. A copy that arrives meanwhile can remove
   // them from the log.
-  void set_listed_entries(EntryList entries) {
-    if (phase_ == Phase::kIdle && !has_ended_round()) listed_entries_ = std::move(entries);
-  }
+  void set_listed_entries(EntryList entries);
 
   // Starts at depth 0 as the only member. `state` comes from create_initial_state.
   void start_search(wire::SearchState state);
@@ -181,6 +184,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Does what phase_ allows. Returns true if the phase has changed.
   bool advance_phase();
   [[nodiscard]] std::shared_ptr<RoundTable> get_table() const;
+  // Returns the current entries if another attempt has listed them since.
+  EntryList take_listed_entries();
   void record_join(const wire::SearchState& state);
   void install_join(const wire::Join& join);
   void begin_round();
@@ -245,7 +250,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::unique_ptr<Round> round_;
 
   std::vector<NodeId> draining_node_ids_;
-  EntryList listed_entries_;  // Until the member starts.
   std::unique_ptr<wire::Join> pending_join_;
   std::uint64_t next_round_ = 0;  // This member has ended all earlier rounds.
   ReceivedFrames unread_frames_{*environment_.compute_executor, node_, [this] {

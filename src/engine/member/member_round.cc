@@ -6,6 +6,7 @@
 #include "engine/member/attempt_member.h"
 #include "engine/protocol/run_checksum.h"
 #include "engine/replay/evacuation.h"
+#include "engine/replay/replay_plan.h"
 #include "runtime/file_wait.h"
 
 namespace neroli {
@@ -40,14 +41,17 @@ void AttemptMember::hand_over_entries() {
   const Slot slot = replay_->get_slot();
   const int member_count = replay_->get_member_count();
   if (std::cmp_less(slot, member_count)) return;
-  Slot holder = slot % member_count;
+  const Slot first_holder = get_first_working_slot(replay_->get_plan());
+  const Slot holder_count = member_count - first_holder;
+  Slot turn = slot;
+  Slot holder = first_holder + (turn % holder_count);
   round_->exchange->send_routed_runs(
       holder,
       round_->log->hand_over_trace_entries(replay_->get_state(), replay_->get_plan(), holder));
   for (const EntryPointer& entry :
        list_evacuated_entries(replay_->get_plan(), slot, log_.list_entries())) {
     record_probe("engine.evacuate_entry");
-    holder = (holder + 1) % member_count;
+    holder = first_holder + (++turn % holder_count);
     round_->exchange->send_routed_runs(holder, round_->log->copy_entry(entry, holder));
   }
 }
@@ -239,7 +243,8 @@ void AttemptMember::submit_work(
     if (*failure) fail_attempt(**failure);
     completion(*failure);
     if (phase_ != Phase::kFailed) return;
-    counters_.late_expansion_counts[driver_id_] += context->stopper.take_discarded_count();
+    counters_.late_expansion_counts[invite_.driver_boot_id()] +=
+        context->stopper.take_discarded_count();
     release_in_background(environment_, std::move(context));
   };
   // Without this much free memory, the tasks of different jobs do not run beside each other.
@@ -280,7 +285,7 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
                   processor_share_.add_task(run->elapsed_time, run->processor_time);
                 if (failure) remove_failed_input(run->task, *failure);
                 if (phase_ == Phase::kFailed) {
-                  counters_.late_expansion_counts[driver_id_] +=
+                  counters_.late_expansion_counts[invite_.driver_boot_id()] +=
                       get_sum(run->result.summary.counters(), kExpandedCounter);
                 }
                 run_and_advance([&] { handle_result(*run); });
@@ -401,8 +406,9 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   SumList& counters = *report.mutable_counters();
   counters.Swap(&counters_.pending);
   add_sum(counters, kLateExpansionCounter,
-          std::exchange(counters_.late_expansion_counts[driver_id_], 0));
+          std::exchange(counters_.late_expansion_counts[invite_.driver_boot_id()], 0));
   add_sum(counters, kFullLogCounter, log_.is_full() ? 1 : 0);
+  if (log_.has_gap()) add_sum(counters, kLogGapCounter, 1);
   add_sum(counters, kFreeDiskByteCounter, log_.get_free_bytes());
   if (const std::uint64_t step = table_->get_state().pending_checkpoint_step();
       step != 0 && job_->copy_sender->has_copies(step)) {

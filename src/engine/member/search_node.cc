@@ -35,6 +35,16 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
           .shutdown_token = environment.shutdown_token};
 }
 
+// An invitation can arrive again after its attempt has begun.
+void discard_search(MemberJob& job, std::uint64_t attempt_id) {
+  if (std::exchange(job.counters->discarding_attempt_id, attempt_id) == attempt_id) return;
+  job.log->remove_all_entries();
+  job.step_cache.discard_results();
+  StorageFailures& storage = job.counters->storage_failures;
+  storage = {.last = std::nullopt, .first_decline_time = storage.first_decline_time};
+  job.counters->is_disturbed = false;
+}
+
 }  // namespace
 
 SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost& host,
@@ -468,7 +478,10 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
 void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
   // The driver's own member exists already, unless its job has ended.
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
-  const MemberJob& job = *get_job(call.job_id());
+  MemberJob& job = *get_job(call.job_id());
+  if (call.invite().discards_search() && call.invite().lists_entries())
+    discard_search(job, call.invite().attempt_id());
+  job.counters->is_disturbed = job.counters->is_disturbed.value_or(call.invite().lists_entries());
   StorageFailures& storage = job.counters->storage_failures;
   if (call.invite().retries_storage()) storage.last.reset();
   const auto answer = std::make_shared<wire::InviteReply>();
@@ -483,6 +496,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_disk_capacity_bytes(environment_.file_system->get_usage().capacity_bytes);
   answer->set_storage_failure_count(storage.count);
+  answer->set_is_disturbed(*job.counters->is_disturbed);
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
                          environment_.clock->get_time() < job.counters->retired_until);

@@ -42,6 +42,7 @@ enum Counter : std::uint8_t {
   kWorkerFailureCounter,       // Attempts that a worker has ended.
   kMassLossCounter,            // Recoveries on fewer than half as many members.
   kNodeCheckpointCounter,      // The part of kCopiedCheckpointCounter that a node stores.
+  kLogGapCounter,              // Members for which SearchLog::has_gap holds.
 };
 
 // An absent element reads as zero.

@@ -256,7 +256,7 @@ void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay) {
 bool stays_with_holder(const wire::ReplayPlan& plan, const wire::ReplayStep& step,
                        const wire::SnapshotSource& source) {
   return step.step() + 1 >= plan.steps(0).step() && !source.is_copy() &&
-         source.holder() < plan.resume_width();
+         source.holder() >= get_first_working_slot(plan) && source.holder() < plan.resume_width();
 }
 
 IntervalSet list_source_intervals(const wire::SnapshotSource& source) {

@@ -38,6 +38,10 @@ std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
 // unless it has only one step.
 void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay);
 
+inline Slot get_first_working_slot(const wire::ReplayPlan& plan) {
+  return plan.is_driver_idle() ? 1 : 0;
+}
+
 // Returns true if the holder of `source`, a snapshot of `step`, owns its intervals after the
 // replay. A survivor keeps its ranges, even if the failure found it one step behind the others.
 bool stays_with_holder(const wire::ReplayPlan& plan, const wire::ReplayStep& step,

@@ -18,6 +18,14 @@ void move_runs(RunTable source, RunTable& destination) {
     std::ranges::move(source[role], std::back_inserter(destination[role]));
 }
 
+// Precondition: width > 1.
+void reassign_driver_pieces(std::uint32_t width, PartitionMap& pieces) {
+  std::uint32_t piece_count = 0;
+  for (Slot& owner : pieces.owners) {
+    if (owner == 0) owner = 1 + (piece_count++ % (width - 1));
+  }
+}
+
 constexpr int kSumsPerStep = 2 * kRunRoles.size();
 
 }  // namespace
@@ -28,7 +36,8 @@ ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slo
       slot_(slot),
       state_(join.state()),
       plan_(join.replay()),
-      samples_sources_(can_spill || slot < plan_.member_count()),
+      samples_sources_(can_spill ||
+                       (slot >= get_first_working_slot(plan_) && slot < plan_.member_count())),
       entries_(std::move(entries)),
       grid_(choose_exchange_grid(state_.members_size(), 0, context_->node.node_count,
                                  context_->node.tuning)),
@@ -341,8 +350,11 @@ void ReplayTable::choose_pieces(const wire::RoundSummary& summary) {
   sampled_pieces_.replayed =
       distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
   const std::vector<Slot> empty_slots = list_replacing_slots();
-  for (Pieces* pieces : {&sampled_pieces_, &unit_pieces_})
+  for (Pieces* pieces : {&sampled_pieces_, &unit_pieces_}) {
+    if (plan_.is_driver_idle()) reassign_driver_pieces(plan_.replay_width(), pieces->replayed);
     pieces->open = choose_open_pieces(pieces->replayed, empty_slots);
+    if (plan_.is_driver_idle()) reassign_driver_pieces(plan_.resume_width(), pieces->open);
+  }
   // The final owners build the tables in any case. They also run the steps, unless all members
   // together would be faster with both.
   if ((100 - plan_.table_percent()) * std::uint64_t{plan_.replay_width()} >=
@@ -357,8 +369,8 @@ void ReplayTable::choose_pieces(const wire::RoundSummary& summary) {
 // Members without ranges replace the lost ones, if there are enough of them.
 std::vector<Slot> ReplayTable::list_replacing_slots() const {
   if (plan_.resume_width() < plan_.previous_width()) return {};
-  std::vector<Slot> empty_slots(plan_.resume_width());
-  std::iota(empty_slots.begin(), empty_slots.end(), 0);
+  std::vector<Slot> empty_slots(plan_.resume_width() - get_first_working_slot(plan_));
+  std::iota(empty_slots.begin(), empty_slots.end(), get_first_working_slot(plan_));
   for (std::size_t index = std::max<std::size_t>(get_open_index(), 1) - 1;
        index <= get_open_index(); ++index) {
     for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
@@ -426,6 +438,10 @@ std::shared_ptr<MemberTable> ReplayTable::take_resumed_table() {
   const NodeResources& node = context_->node;
   PartitionPlan partition_plan = create_even_partition_plan(
       plan_.resume_width(), state_.bytes_per_member(), node.node_count, node.tuning);
+  if (plan_.is_driver_idle()) {
+    std::ranges::fill(partition_plan.target_shares, kWholeShare / (plan_.resume_width() - 1));
+    partition_plan.target_shares[0] = 0;
+  }
   partition_plan.input_map = build_map(get_open_index(), IntervalSet(1));
   partition_plan.output_map = partition_plan.input_map;
   auto& members = *state_.mutable_members();

@@ -109,8 +109,8 @@ class ReplayTable final : public RoundTable {
   // That of the plan's units. An abandoned conversion changes the one in state_.
   std::uint64_t unit_representation_id_ = state_.representation_id();
   wire::ReplayPlan plan_;
-  // False for a draining member that cannot spill. It reads its sources once their owners are
-  // known, and so stores none of their runs.
+  // False for a draining member or an idle driver that cannot spill. It reads its sources once
+  // their owners are known, and so stores none of their runs.
   bool samples_sources_;
   EntryList entries_;                               // Until the first round.
   std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.

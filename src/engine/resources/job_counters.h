@@ -108,14 +108,20 @@ struct JobCounters {
   std::shared_ptr<ThreadWaitTime> thread_wait_time = std::make_shared<ThreadWaitTime>();
   Duration reported_wait_time{};  // Its wait_time at the last report.
   StorageFailures storage_failures;
+  // True if the search has lost a machine or data since its start, or since Invite.discards_search,
+  // or if this process has first heard of it in a recovery. Its disks can then have filled although
+  // an undisturbed search would fit. Unset until the node hears of the search.
+  std::optional<bool> is_disturbed;
+  std::uint64_t discarding_attempt_id = 0;  // The last one with Invite.discards_search.
   ReadErrors read_errors;
   bool is_disk_excluded = false;               // By the last invitation, for its read errors.
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   std::map<NodeId, int> stall_report_counts;   // By suspect; see AttemptLinks::check_deliveries.
   int retirement_count = 0;
   Duration step_duration{};  // Of the last whole step, or of any longer round since.
-  // Not yet in any report. By driver, because a concurrent submission starts a second search.
-  std::map<NodeId, std::uint64_t> late_expansion_counts;
+  // Not yet in any report. By the driver's process, because a concurrent submission starts a second
+  // search, as does one that is repeated after the driver has lost its uncommitted record.
+  std::map<BootId, std::uint64_t> late_expansion_counts;
 };
 
 }  // namespace neroli

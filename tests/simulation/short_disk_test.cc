@@ -1,0 +1,89 @@
+// Faults in searches that barely fit their disks. Durations are simulated time.
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+// The parameter is conversion_depth.
+class ShortDiskTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> {
+ protected:
+  static Scenario create_scenario(std::size_t machine_count, std::uint64_t run_memory_bytes) {
+    Scenario scenario = create_long_job_scenario(machine_count, 1);
+    scenario.tuning.run_memory_bytes = run_memory_bytes;
+    scenario.tuning.max_frame_size = 256;
+    scenario.tuning.conversion_depth = GetParam();
+    return scenario;
+  }
+
+  static void limit_node_disks(RunningJob& job, std::uint64_t capacity_bytes) {
+    for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
+      job.simulator.get_disk(node_id).set_capacity(capacity_bytes);
+  }
+};
+
+// The search fits in the memory of five nodes. Three of them must spill, and their disks are full.
+TEST_P(ShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
+  std::uint64_t start_count = 0;
+  for (const std::size_t depth : {0, 35, 50, 65}) {
+    SCOPED_TRACE(testing::Message() << "depth=" << depth);
+    RunningJob job(create_scenario(5, 24'000), 1);
+    limit_node_disks(job, 2000);
+    if (depth == 0) {
+      ASSERT_EQ(job.verify_result(0).recoveries, 0) << "without a pause";
+      continue;
+    }
+    job.wait_for_depth(0, depth);
+    for (const NodeId node_id : {1, 2}) job.simulator.pause_node(node_id);
+    job.simulator.run_for(45s);
+    for (const NodeId node_id : {1, 2}) job.simulator.resume_node(node_id);
+    job.verify_result(0);
+    start_count += job.count_probes("engine.start_again_with_empty_disks");
+  }
+  EXPECT_GT(start_count, 0);
+}
+
+TEST_P(ShortDiskTest, WorkersRunTheSearchOfNodesWhoseDisksAreFull) {
+  for (const std::size_t worker_count : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "worker_count=" << worker_count);
+    Scenario scenario = create_scenario(3 + worker_count, 3000);
+    scenario.options.worker_count = worker_count;
+    RunningJob job(scenario);
+    limit_node_disks(job, 0);
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] { return job.count_probes("engine.drive_with_full_disk") > 0; }, 5min));
+    job.wait_for_depth(0, kFaultDepth + 20);
+    if (worker_count > 1) job.simulator.restart_node(3);
+    job.verify_result(0);
+    EXPECT_EQ(job.count_probes("engine.wait_for_capacity"), 0);
+  }
+}
+
+TEST_P(ShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
+  RunningJob job(create_scenario(3, 1), 50);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) {
+    Disk& disk = job.simulator.get_disk(node_id);
+    const std::uint64_t release_count = job.count_probes("engine.release_space_for_spills");
+    // Another program leaves little space, until the node has removed its output entries.
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] {
+          disk.set_capacity(disk.get_used_bytes() * 9 / 8);
+          return job.count_probes("engine.release_space_for_spills") > release_count;
+        },
+        5min));
+    disk.set_capacity(Disk::kUnlimitedCapacity);
+  }
+  job.wait_for_depth(0, 110);
+  job.simulator.crash_node(2);
+  EXPECT_LT(job.verify_result(0).positions_expanded,
+            get_large_job_puzzle().result.reachable_positions * 13 / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Representations, ShortDiskTest, ::testing::Values(std::nullopt, 20));
+
+}  // namespace
+}  // namespace neroli::simulation
