@@ -61,3 +61,37 @@ whose letters lie outside the sequence of the other labels. With 400 generated t
 | A title, and random labels | 336, 64, 0 | 327, 73, 0 |
 
 The first attempt asked only for a letter without a neighbor in the alphabet, and still misread `STAR` and `LAST` in 3 files. These files were used for that tuning.
+
+## Rows with a comment
+
+0.5.0 took a line for text unless most of its *characters* resembled a row, so a comment outweighed the row before it. That vote is gone.
+Two rules replace it, and both can only keep a line or name it:
+
+1. A line that begins with a row is never text. `prose.cc` says by spelling alone whether its first field is a word: its consonants must
+   form syllables, and only letters that words double can be doubled.
+2. Each line that is dropped is parsed again, with each part of it as one more row. If that grid is as valid as the one without, the line is an error.
+   This finds `Start: 4 1 3`, and a row that spells a word.
+
+12,000 generated trays, lots and tile puzzles, with 112 titles, 38 comments and 8 labels that a model wrote. This seed was not used for tuning.
+
+| files | 0.5.0: right, refused, silently wrong | now |
+| --- | --- | --- |
+| Only a grid | 947, 115, 0 | 945, 117, 0 |
+| With a title, a caption or both | 3,329, 573, 3 | 3,341, 561, 3 |
+| With comments on rows | 0, 2,847, 1,151 | 0, 3,997, 1 |
+| With a label before the first row | 0, 584, 447 | 0, 1,031, 0 |
+| With a deleted cell | 0, 1,017, 5 | 11, 1,006, 5 |
+| With a deleted cell and a comment | 0, 658, 324 | 0, 882, 100 |
+
+In the 11 files, the deleted cell was the empty tile between separators. The examples, the workloads and the collections read as before.
+
+| option | result |
+| --- | --- |
+| Read the row, and ignore its comment | Rejected: it adds a syntax, and a comment such as `exit left` can change the puzzle. |
+| Refuse each line whose first word is as wide as the grid | Refuses `Puzzle 7` above every 6×6 lot. |
+| Any run of letters with a vowel is a word | It drops `CIBBo` and `J.EFGI`, and would refuse most rows that continue two pieces. |
+| Over half a row of any cells keeps a line | 60 files newly refused, such as `HRD classic` and `my first lot`; 7 to 17 with the final rule. |
+| Rule 2 in each attempt to split a pack | `check` of 5,000 grids with a title and a note took 3.3 s instead of 1.2 s. Once per grid, it takes 2.4 s. |
+
+A row that both lacks a cell and has a comment is still dropped in about one such file of ten. So is a row of only labels that spells a word,
+continues no piece, has letters outside the sequence of the others, and has a comment without a marker.

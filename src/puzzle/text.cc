@@ -46,7 +46,10 @@ std::vector<TextLine> split_lines(std::string_view text) {
   for (int number = 1; !text.empty(); ++number) {
     const std::size_t length = std::min(text.find_first_of("\r\n"), text.size());
     const std::string_view line = trim_end(text.substr(0, length));
-    if (!line.empty()) lines.push_back({.number = number, .text = line});
+    const bool precedes_tab =
+        text.substr(0, length).find('\t', line.size()) != std::string_view::npos;
+    if (!line.empty())
+      lines.push_back({.number = number, .text = line, .precedes_tab = precedes_tab});
     text.remove_prefix(length);
     if (text.starts_with('\r')) text.remove_prefix(1);
     if (text.starts_with('\n')) text.remove_prefix(1);

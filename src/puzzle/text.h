@@ -17,9 +17,10 @@ struct TextPosition {
 
 // A line of a text, or a part of one.
 struct TextLine {
-  int number = 0;         // From 1.
-  std::string_view text;  // With its indentation, without trailing whitespace.
-  int column = 1;         // Where `text` begins in the line.
+  int number = 0;             // From 1.
+  std::string_view text;      // With its indentation, without trailing whitespace.
+  int column = 1;             // Where `text` begins in the line.
+  bool precedes_tab = false;  // The trailing whitespace has a tab, which can end a blank field.
 };
 
 inline bool is_continuation_byte(char byte) {

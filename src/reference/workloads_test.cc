@@ -83,9 +83,12 @@ class PublishedTest : public testing::Test {
     ASSERT_EQ(entries.size(), row_count);
     for (const PuzzleEntry& entry : entries) {
       const PuzzleResult result = solve_reference(entry.parsed.value().puzzle);
-      EXPECT_EQ(result.optimal_moves, entry.stated_moves) << entry.name;
+      EXPECT_EQ(result.optimal_moves,
+                entry.stated_moves ? std::optional(entry.stated_moves->values.at(0)) : std::nullopt)
+          << entry.name;
       if (entry.format == PuzzleFormat::kFogleman) {
-        EXPECT_EQ(result.reachable_positions, entry.stated_positions) << entry.name;
+        EXPECT_EQ(result.reachable_positions, entry.stated_positions.value().values.at(0))
+            << entry.name;
       }
     }
   }

@@ -28,6 +28,8 @@ class StrictTest(CommandTest):
             (MOVED_EASY_LOT, "pack.csv:3: the puzzle is a duplicate of pack.csv:2"),
             (f"{OTHER_LOT},3", "pack.csv:3: optimal_moves is 2, but the row states 3"),
             (f"{OTHER_LOT},2,1", "but the row states 1"),
+            (f'{OTHER_LOT},2,"1,234"', "but the row states 1234"),
+            (f"{OTHER_LOT},2 moves", 'states optimal_moves as "2 moves", which is not a count'),
         ):
             self.solve_rows([EASY_LOT, row], expected_status=0)
             for options in (["--json"], ["--json", "--metric", "slide"]):

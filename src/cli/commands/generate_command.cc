@@ -157,7 +157,9 @@ ExitStatus print_lots(const Options& options, GeneratorOptions settings) {
     const Puzzle& lot = lots[index].puzzle;
     std::string board =
         fmt::to_string(fmt::join(format_position_rows(lot, get_start_position(lot)), ""));
-    std::ranges::replace(board, '#', 'x');  // As in other programs' packs.
+    // Other programs' packs have "x", but beside lower-case labels that can be a vehicle.
+    if (std::ranges::none_of(board, [](char cell) { return cell >= 'a' && cell <= 'z'; }))
+      std::ranges::replace(board, '#', 'x');
     fmt::print("Card {},{},{}\n", index + 1, lots[index].optimal_moves, board);
   }
   return check_card_count(lots, settings, "lots",

@@ -41,14 +41,21 @@ void PackChecker::check_duplicate(const PuzzleEntry& entry, const client::Json& 
 void PackChecker::compare_stated_figures(const PuzzleEntry& entry, const client::Json& job) {
   for (const auto& [key, stated] : {std::pair("optimal_moves", entry.stated_moves),
                                     std::pair("reachable_positions", entry.stated_positions)}) {
+    if (!stated) continue;
+    if (stated->values.empty()) {
+      report_finding(entry, fmt::format("the row states {} as {}, which is not a count; write an "
+                                        "integer, or \"?\" if it is unknown",
+                                        key, quote_text(stated->text)));
+      continue;
+    }
     const client::Json& found = job.at("result").at(key);
     if (found.is_null() && job.contains("solution_only") &&
         std::string_view(key) != "optimal_moves")
       continue;
     // Databases write 0 moves for an unsolvable puzzle.
-    if (!stated || *stated == (found.is_null() ? 0 : found.get<std::uint64_t>())) continue;
-    report_finding(entry,
-                   fmt::format("{} is {}, but the row states {}", key, found.dump(), *stated));
+    if (stated->can_be(found.is_null() ? 0 : found.get<std::uint64_t>())) continue;
+    report_finding(entry, fmt::format("{} is {}, but the row states {}", key, found.dump(),
+                                      stated->values.front()));
   }
 }
 

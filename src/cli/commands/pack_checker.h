@@ -13,7 +13,8 @@ namespace neroli::cli {
 
 // Checks the results of a pack in input order, and prints each finding to standard error.
 // With options.is_strict, a finding is an error: an unsolvable puzzle, a duplicate, or a stated
-// figure that differs from the result. Otherwise, only a stated figure gets a warning.
+// figure that is unreadable or differs from the result. Otherwise, only a stated figure gets a
+// warning.
 class PackChecker {
  public:
   // `options` must outlive the object.

@@ -114,7 +114,6 @@ TEST(AmbiguousCsvTest, IgnoresACommentWithTextInTheBoardColumn) {
 TEST(AmbiguousCsvTest, ReadsAQuotedFieldWithSeveralLines) {
   for (const std::string rows : {"board,note\n%,\"Revised.\nEarlier version, %\"",
                                  "board,note\n%,\"Nice.\nTested, Tom/Bob/Jon\"",
-                                 "name,board,note\na,%,\"History:\nv1, %, too easy\"",
                                  "board\n\"....../...B../AA.B../\n....../....../......\""}) {
     EXPECT_EQ(parse_error(boost::replace_all_copy(rows, "%", kLotLine)), "") << rows;
   }
@@ -151,14 +150,9 @@ TEST(AmbiguousCsvTest, RejectsQuotesThatMergeShortRows) {
 
 TEST(AmbiguousCsvTest, ReadsANoteThatMentionsBoards) {
   for (const std::string rows :
-       {"name,board,note,rating\na,%,\"History:\nv1,%\nv2,%\",3",
-        "name,board,note,rating\na,%,\"History:\nv1,%,easy\nNow harder\",3",
-        "name,board,note,rating\na,%,\"History:\nv1, %, too easy\"",
-        "board,name,note,rating\n%,a,\"Like\n%, but easier\"",
+       {"name,board,note,rating\na,%,\"History:\nFirst %\nThen, easier, %\",3",
         "board,name,note,rating\n%,a,\"Revised\nLike %,easier\",3",
-        "name,note,board,rating\na,\"See,%\nand others\",%,3",
-        "name,board,note,previous,rating\na,%,\"Two\nlines\",%,3",
-        "name,note,board,rating\na,\"Two\nlines, short\",%"}) {
+        "name,note,board,rating\na,\"Two\nlines, short\",%", "name,note,board\na,\"Like,%\",%"}) {
     EXPECT_THAT(summarize_entries(boost::replace_all_copy(rows, "%", kLotLine)), ElementsAre("a"))
         << rows;
   }
@@ -244,6 +238,17 @@ TEST(AmbiguousLineTest, RejectsAVehicleOBesideAnySymbolForEmptyCells) {
     std::ranges::replace(line, '.', symbol);
     EXPECT_THAT(parse_error(line), HasSubstr("o can be a vehicle")) << line;
   }
+}
+
+TEST(AmbiguousLineTest, TakesNoWallsBesideLowerCaseLabelsForAVehicle) {
+  const Puzzle expected = make_lot("#...\nAAb.\n..b.\n...#", "A");
+  for (const char* text : {"board\nx...AAb...b....x", "x...\nAAb.\n..b.\n...x"})
+    EXPECT_EQ(parse_puzzle(text), expected) << text;
+  for (const char* text : {"board\n....AAb...b.xx..", "....\nAAb.\n..b.\nxx.."})
+    EXPECT_THAT(parse_error(text), HasSubstr("x can be a vehicle or walls")) << text;
+  EXPECT_EQ(parse_puzzle("....AAb...b.xx..", {.format = PuzzleFormat::kFogleman}),
+            make_lot("....\nAAb.\n..b.\n##..", "A"));
+  EXPECT_EQ(parse_puzzle("board\n#...AAb...b.xx.."), make_lot("#...\nAAb.\n..b.\nxx..", "A"));
 }
 
 TEST(AmbiguousLineTest, RejectsAFrameWithoutCorners) {
@@ -456,32 +461,25 @@ TEST(AmbiguousCsvTest, RejectsQuotesAroundTheOnlyPaddedRows) {
   }
 }
 
-// Returns the messages of the warnings of the first entry, which must be valid.
-std::vector<std::string> list_table_warnings(const std::string& rows, PuzzleFormat format) {
-  const std::vector<PuzzleEntry> entries = parse_puzzle_entries(
-      boost::replace_all_copy(rows, "%", kLotLine), "lot-6x6.csv", {.format = format});
-  std::vector<std::string> messages;
-  std::ranges::transform(entries.at(0).parsed.value().warnings, std::back_inserter(messages),
-                         &Diagnostic::message);
-  return messages;
+TEST(AmbiguousCsvTest, RequiresTheFormatForAnyQuotedLineThatCanBeARow) {
+  for (const std::string rows :
+       {"name,board,note\na,%,\"open\nb, %, 5\"", "name,board,note\r\na,%,\"open\r\nb,%\"",
+        "board;note\n%;\"\n%\"", "name,note,board\na,\"open, %\nb, 5\",%",
+        "name,board,note,rating\na,%,\"open\nb,%\nThe end\",3",
+        "name,note,board\n# easy,\"cards\nb,,%\nend\"\nc,,%",
+        "name,board,note\na,%,\"open\nb,413/725/8x6,5\"",
+        "car,orientation,col,row,length,note\nX,H,1,3,2,\"red\nB,V,4,2,2\""}) {
+    const std::string text = boost::replace_all_copy(rows, "%", kLotLine);
+    EXPECT_THAT(parse_error(text, {}, "lot-6x6.csv"), HasSubstr("line 2: a quote merges")) << rows;
+    EXPECT_EQ(parse_error(text, {.format = PuzzleFormat::kCarCsv}, "lot-6x6.csv"), "") << rows;
+  }
 }
 
-TEST(AmbiguousCsvTest, NamesALineOfANoteThatCanBeARow) {
-  for (const char* rows :
-       {"name,board,note\na,%,\"open\nb, %, 5\"", "name,board,note\r\na,%,\"open\r\nb,%\"",
-        "board;note\n%;\"\n%\"", "name,note,board\n\na,\"open, %\nb, 5\",%",
-        "car,orientation,col,row,length,note\nX,H,1,3,2,\"red\nB,V,4,2,2\""}) {
-    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto),
-                ElementsAre(HasSubstr("line 3: the line can be a row")))
-        << rows;
-    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kCarCsv), IsEmpty()) << rows;
-  }
-  for (const char* rows :
-       {"name,board,note,previous\na,%,\"Two\nlines\",%",
-        "name,note,board\na,\"Two\nlines, short\",%", "name,note,board\na,\"Like,%\",%",
-        "board\n\"....../...B../AA.B../\n....../....../......\""}) {
-    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto), IsEmpty()) << rows;
-  }
+TEST(AmbiguousCsvTest, RejectsDittoMarksThatShiftTheColumns) {
+  const std::string table = fmt::format("name,board,tier,author,year,metric\na,{},", kLotLine);
+  for (const char* fields : {R"(",",2027,step)", R"(",Ann,",step)"})
+    EXPECT_THAT(parse_error(table + fields), HasSubstr("line 2: two quotes merge")) << fields;
+  EXPECT_EQ(parse_error(table + R"(easy,"Ann, Bob")"), "");
 }
 
 TEST(AmbiguousCsvTest, FindsBoardsThatResembleDates) {
@@ -916,10 +914,11 @@ TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
 }
 
 TEST(AmbiguousCsvTest, ReadsDatesInAMultilineNote) {
-  for (const char* rows : {"name,board,note\na,%,\"Tests\nAnn, 01/02/24, ok\nBob, 14/03/25, hard\"",
-                           "board,name,note\n%,a,\"Tested on\n01/02/24\"",
-                           "board,name,note\n%,a,\"Tested\n01/02/24, Bob, fine\""}) {
-    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto), IsEmpty()) << rows;
+  for (const std::string rows :
+       {"name,board,note\na,%,\"Tests\nAnn, 01/02/24, ok\nBob, 14/03/25, hard\"",
+        "board,name,note\n%,a,\"Tested on\n01/02/24\"",
+        "board,name,note\n%,a,\"Tested\n01/02/24, Bob, fine\""}) {
+    EXPECT_EQ(parse_error(boost::replace_all_copy(rows, "%", kLotLine)), "") << rows;
   }
 }
 
@@ -949,7 +948,7 @@ TEST(AmbiguousCsvTest, AcceptsAColumnNameWhoseSecondLineCanBeABoard) {
 
 TEST(AmbiguousCsvTest, MatchesAColumnNameWithALineBreak) {
   const std::string text = fmt::format("\"Optimal\r\nmoves\",board\n3,{}", kLotLine);
-  EXPECT_EQ(parse_puzzle_entries(text, "pack.csv", {}).at(0).stated_moves, 3);
+  EXPECT_EQ(get_figure_value(parse_puzzle_entries(text, "pack.csv", {}).at(0).stated_moves), 3);
 }
 
 TEST(InvisibleCharacterTest, RejectsAGridCellWithOnlyANoBreakSpace) {

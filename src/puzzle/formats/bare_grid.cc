@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 #include <limits>
 #include <ranges>
 #include <utility>
@@ -34,12 +35,7 @@ void remove_lot_frame(GridDrawing& drawing) {
 // labels, so together they have disconnected pieces.
 bool is_single_grid(LineBlock lines, const ReadOptions& options) {
   try {
-    const CellGrid grid = read_block_cells(lines, options);
-    return std::ranges::all_of(
-        collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
-          return piece.first == "o" || piece.first == "x" ||
-                 is_shape_connected(compute_shape(piece.second, grid.column_count));
-        });
+    return has_connected_pieces(read_block_cells(lines, options));
   } catch (const PuzzleError&) {
     return false;
   }
@@ -59,16 +55,23 @@ bool can_be_start_and_goal(LineBlock first, LineBlock second, const ReadOptions&
   }
 }
 
-// Writes "." for Fogleman's "o" and "#" for his "x", unless the grid has other lower-case labels.
+// Writes "." for Fogleman's "o", unless the grid has other lower-case labels, and "#" for his "x".
 // A line of either stays a vehicle if it is the target, or if it could be: in the lane of `exit`.
 void translate_fogleman_symbols(CellGrid& grid, LotExit exit, const ReadOptions& options,
                                 std::vector<Diagnostic>& warnings) {
-  if (has_lower_case_labels(grid)) return;
   const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
+  const auto can_be_target = [&](const std::string& label) {
+    return options.target ? options.target == label : std::ranges::count(lane, label) > 0;
+  };
+  if (has_lower_case_labels(grid)) {
+    if (options.format == PuzzleFormat::kAuto && can_be_lot(grid) && !can_be_target("x"))
+      translate_walls_beside_lower_case(grid, /*is_wall_confirmed=*/false);
+    return;
+  }
   for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
     if (label != "o" && label != "x") continue;
     if (is_vehicle(cells, grid.column_count)) {
-      if (options.target ? options.target == label : std::ranges::count(lane, label) > 0) continue;
+      if (can_be_target(label)) continue;
       warnings.push_back(
           locate_diagnostic(grid, cells[0],
                             fmt::format("each {} is {}; for a vehicle, use another label", label,
@@ -370,6 +373,60 @@ void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing, const Cell
       {.line = *line_number});
 }
 
+// Returns the columns of `grid` from `begin` to before `end`, as a drawing of them would be read.
+CellGrid select_columns(const CellGrid& grid, int begin, int end) {
+  CellGrid part{.key = grid.key, .row_count = grid.row_count, .column_count = end - begin};
+  for (int cell = 0; cell < std::ssize(grid.cells); ++cell) {
+    const int column = cell % grid.column_count;
+    if (column >= begin && column < end) part.cells.push_back(grid.cells[cell]);
+  }
+  return read_drawing_cells(split_lines(format_grid_text(part)));
+}
+
+// If each row has a number before it or a comment after it, those are valid cells too.
+void check_no_text_column(const CellGrid& grid) {
+  if (grid.row_count < 2 || grid.column_count < 3 || make_ordered_tiles(grid)) return;
+  const auto is_each_cell = [&](int column, const auto& predicate) {
+    return std::ranges::all_of(std::views::iota(0, grid.row_count), [&](int row) {
+      return predicate(grid.cells[(row * grid.column_count) + column], row);
+    });
+  };
+  const auto is_wall = [](const std::string& cell, int) { return cell == "#"; };
+  const auto is_label = [](const std::string& cell, int) { return is_piece_label(cell); };
+  const auto is_word = [](const std::string& cell, int) { return cell.size() > 2; };
+  const auto is_row_number = [&](const std::string& cell, int row) {
+    return cell == std::to_string(row + 1) || cell == std::to_string(grid.row_count - row);
+  };
+  const int last = grid.column_count - 1;
+  for (int column = 0; column <= last; ++column) {
+    const bool has_numbers = (column == 0 || column == last) && is_each_cell(column, is_row_number);
+    const bool begins_comment = column > 1 && column < last && is_each_cell(column, is_wall) &&
+                                is_each_cell(column + 1, is_label);
+    if (!begins_comment) {
+      if (!has_numbers && (column < 2 || !is_each_cell(column, is_word))) continue;
+      const CellGrid rest =
+          column == 0 ? select_columns(grid, 1, last + 1) : select_columns(grid, 0, column);
+      if (!make_ordered_tiles(rest) && (!can_be_lot(rest) || rest.row_count != rest.column_count))
+        continue;
+    }
+    throw make_literal_grid_error(locate_diagnostic(
+        grid, column, "the column can have cells, row numbers or comments; delete the latter"));
+  }
+}
+
+// True if each row of `grid` has the tiles of a whole square puzzle, after an optional number.
+bool has_board_per_row(const CellGrid& grid) {
+  const auto side = static_cast<int>(std::sqrt(grid.column_count));
+  const int tile_count = side * side;
+  if (side < 3 || grid.column_count > tile_count + 1) return false;
+  return std::ranges::all_of(std::views::iota(1, grid.row_count + 1), [&](int row) {
+    const auto end = grid.cells.begin() + (std::ptrdiff_t{row} * grid.column_count);
+    return make_ordered_tiles(
+               {.row_count = side, .column_count = side, .cells = {end - tile_count, end}})
+        .has_value();
+  });
+}
+
 // Rejects a grid that is valid only if a symbol or the layout is taken for something it is not.
 void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
   if (collect_labeled_cells(grid, kDrawingSymbols).empty()) {
@@ -381,6 +438,12 @@ void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
     throw make_literal_grid_error(
         {.key = "start",
          .message = "the line can be one row or a whole board; write one row per line"});
+  }
+  if (has_board_per_row(grid)) {
+    throw make_literal_grid_error(
+        {.key = "start",
+         .message =
+             "each line can be a whole board; write only its tiles, with \"/\" between its rows"});
   }
   if (!has_cell(grid, ".")) {
     throw make_literal_grid_error(
@@ -632,11 +695,13 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   const CellGrid grid = read_drawing_cells(drawing.rows);
   // --format grid cannot remedy an invalid cell.
   check_cell_symbols(grid, kDrawingSymbols);
+  check_no_row_in_text(bounded, options);
   if (options.format == PuzzleFormat::kAuto) {
     check_no_blank_cell(bounded.drawing_lines, drawing, grid);
     check_no_hyphen_separators(drawing);
   }
   check_plausible_grid(grid, options);
+  if (options.format == PuzzleFormat::kAuto) check_no_text_column(grid);
   if (bounded.ambiguity) throw PuzzleError(*bounded.ambiguity);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;

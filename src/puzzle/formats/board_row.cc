@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "puzzle/cell_grid.h"
-#include "puzzle/formats/csv_table.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/parking_lot.h"
 
@@ -15,6 +14,7 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kHuarongDaoLength = 20;
+constexpr std::string_view kRowSeparators = " \t,;\"";
 
 // [MOVES] BOARD [POSITION_COUNT [COUNT_BY_DISTANCE...]]
 struct BoardRow {
@@ -25,7 +25,7 @@ struct BoardRow {
 
 // Also accepts the separators and quotes of a row that a spreadsheet saved.
 BoardRow split_row(std::string_view line) {
-  BoardRow row{.other_fields = split_fields(line, " \t,;\"")};
+  BoardRow row{.other_fields = split_fields(line, kRowSeparators)};
   if (row.other_fields.empty()) return row;
   const auto board = std::ranges::max_element(row.other_fields, {}, &std::string_view::size);
   row.board = *board;
@@ -36,7 +36,19 @@ BoardRow split_row(std::string_view line) {
 
 // An unknown count is negative, "-" or "?".
 bool is_count(std::string_view field) {
-  return parse_integer(field) || parse_csv_integer(field) || field == "-" || field == "?";
+  const std::optional<StatedFigure> figure = parse_stated_figure(field);
+  return !figure || !figure->values.empty();
+}
+
+// Returns the figure at the beginning of `rest`, which follows a board. Only the separator after
+// the board ends it, because another can group its digits. Precondition: `rest` has a field.
+std::optional<StatedFigure> parse_position_count(std::string_view rest) {
+  const std::string_view first_field = split_fields(rest, kRowSeparators).front();
+  const std::string_view gap(rest.begin(), first_field.begin());
+  const std::size_t index = gap.ends_with('"') ? gap.size() - 1 : gap.find_first_of(",;\t");
+  const std::string_view separator = index < gap.size() ? gap.substr(index, 1) : " ";
+  const auto figure = parse_stated_figure(split_fields(rest.substr(gap.size()), separator).front());
+  return figure && !figure->values.empty() ? figure : parse_stated_figure(first_field);
 }
 
 bool has_only_board_characters(std::string_view board) {
@@ -126,6 +138,10 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
     }
   }
   check_cell_symbols(grid, ".#");
+  if (has_lower_case_labels(grid) && !can_be_line_target(grid, "x", options)) {
+    translate_walls_beside_lower_case(grid, options.format == PuzzleFormat::kFogleman ||
+                                                options.format == PuzzleFormat::kThinkFun);
+  }
   return grid;
 }
 
@@ -231,7 +247,7 @@ std::vector<TextLine> select_board_rows(std::span<const TextLine> lines) {
       continue;
     }
     if (!is_selected) continue;
-    const std::vector<std::string_view> fields = split_fields(text, " \t,;\"");
+    const std::vector<std::string_view> fields = split_fields(text, kRowSeparators);
     const bool is_header =
         rows.empty() &&
         std::ranges::any_of(
@@ -273,11 +289,12 @@ ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options
                                       quote_text(trim_whitespace(line.text))));
   }
   ImportedPuzzle imported = import_board(crop_line(line, row.board), options, start_rows);
-  if (row.board_index == 1) imported.stated_moves = parse_stated_count(row.other_fields[0]);
+  if (row.board_index == 1) imported.stated_moves = parse_stated_figure(row.other_fields[0]);
   if (row.other_fields.size() > row.board_index) {
-    imported.stated_positions = parse_stated_count(row.other_fields[row.board_index]);
+    imported.stated_positions = parse_position_count({row.board.end(), line.text.end()});
   }
-  if (imported.format == PuzzleFormat::kHuarongDao && imported.stated_moves == 0U) {
+  if (imported.format == PuzzleFormat::kHuarongDao && imported.stated_moves &&
+      imported.stated_moves->can_be(0)) {
     imported.stated_moves.reset();  // 0 means unsolvable.
   }
   return imported;

@@ -61,8 +61,13 @@ bool can_be_board(std::string_view text) {
     });
     const bool has_empty_cell = text.find_first_of("._-o0") != std::string_view::npos ||
                                 (has_tokens && text.size() >= kMinBoardCellCount + 2);
-    return has_only_drawing_characters(text) &&
-           (contains("..") || contains("ooo") || (is_rectangle && has_empty_cell));
+    if (has_only_drawing_characters(text) &&
+        (contains("..") || contains("ooo") || (is_rectangle && has_empty_cell))) {
+      return true;
+    }
+    const TextLine line{.text = text};
+    return rows.size() <= kMaxBoardSide && text.find_first_of("12") != std::string_view::npos &&
+           has_complete_tiles(parse_drawing({&line, 1}).rows);
   }
   const auto is_vehicle_pair = [](char left, char right) {
     return left == right && left >= 'A' && left <= 'Z';
@@ -325,11 +330,17 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
                       fmt::format("a board in this form is {}; write \"/\" between its rows",
                                   get_kind_name(imported.definition.kind)));
   }
-  if (auto warning = table_.find_quoted_row_warning(record))
-    imported.warnings.push_back(std::move(*warning));
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
-  imported.stated_moves = parse_stated_count(get_text(moves_column_));
-  imported.stated_positions = parse_stated_count(get_text(positions_column_));
+  imported.stated_moves = parse_stated_figure(get_text(moves_column_));
+  imported.stated_positions = parse_stated_figure(get_text(positions_column_));
+  // A column of that name can also describe the board, as "6x6" or "small".
+  if (const auto& figure = imported.stated_positions;
+      figure && figure->values.empty() &&
+      boost::iequals(table_.get_header()[positions_column_.value_or(0)].text, "size") &&
+      (is_size_line(figure->text) ||
+       figure->text.find_first_of("0123456789") == std::string::npos)) {
+    imported.stated_positions.reset();
+  }
   imported.tier = replace_invalid_utf8(get_text(tier_column_));
   if (!exit.empty()) imported.definition.exit = edge;
   // resolve_puzzle rejects the target of a sliding puzzle. That of Huarong Dao is always A.

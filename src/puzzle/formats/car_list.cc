@@ -271,10 +271,6 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
       options.target ? options.target : find_flagged_target(table, columns);
   list.target = stated_target.value_or("X");
   ImportedPuzzle imported;
-  for (const CsvRecord& record : table.get_records()) {
-    if (auto warning = table.find_quoted_row_warning(record))
-      imported.warnings.push_back(std::move(*warning));
-  }
   if (columns.coordinates != CoordinateColumns::kColAndRow) {
     convert_xy_coordinates(list, columns.coordinates, options, imported.warnings);
   } else if (has_zero_coordinate(list)) {

@@ -23,7 +23,7 @@ constexpr std::size_t kMaxCsvColumnCount = 127;
 struct MultilineRange {
   int first_line = 0;
   int last_line = 0;
-  std::size_t field_count = 0;
+  std::size_t record_index = 0;
 };
 
 // The state of libcsv's callbacks.
@@ -52,9 +52,9 @@ void finish_csv_record(int /*terminator*/, void* context) {
   CsvRecord record = std::exchange(document.open_record, {});
   const int last_line = document.position.line;
   const int first_line = std::exchange(document.record_first_line, {}).value_or(last_line);
-  if (first_line < last_line)
-    document.multiline_ranges.push_back({first_line, last_line, record.size()});
   if (std::ranges::all_of(record, &std::string::empty, &CsvField::text)) return;
+  if (first_line < last_line)
+    document.multiline_ranges.push_back({first_line, last_line, document.records.size()});
   document.records.push_back(std::move(record));
 }
 
@@ -116,99 +116,54 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   return best_separator;
 }
 
-// True if a space follows any `separator` outside quotes. Precondition: `text` is valid CSV.
-bool has_padded_field(std::string_view text, char separator) {
-  bool is_quoted = false;
-  for (std::size_t index = 0; index + 1 < text.size(); ++index) {
-    if (text[index] == '"') is_quoted = !is_quoted;
-    if (!is_quoted && text[index] == separator && text[index + 1] == ' ') return true;
-  }
-  return false;
-}
-
 struct RowLayout {
   char separator = ',';
-  bool is_padded = false;  // The table has a space after a separator outside quotes.
-  std::size_t column_count = 0;
   std::size_t required_column_count = 0;
   std::size_t key_index = 0;
   KeyPredicate is_key_value = nullptr;
 };
 
-// True if `line`, with its quotes taken literally, has all columns or a ditto mark, and a key value
-// at key_index, or later if a quoted separator can have shifted the columns. A space before the
-// value indicates prose, unless the line has a ditto mark or the table is_padded.
-bool can_be_whole_row(std::string_view line, const RowLayout& layout) {
+// True if `line`, with its quotes taken literally, has the required fields and a key value at
+// key_index. If `can_be_shifted`, a quoted separator can precede the value.
+bool can_be_table_row(std::string_view line, const RowLayout& layout, bool can_be_shifted) {
   std::size_t field_count = 0;
   bool has_key_value = false;
-  bool has_ditto_mark = false;
   bool has_earlier_quote = false;
-  bool is_prose = false;
   for (const auto part : std::views::split(line, layout.separator)) {
-    const std::string_view raw_field(part.begin(), part.end());
-    const std::string_view field = trim_whitespace(raw_field);
-    has_ditto_mark |= field == "\"";
-    if (!has_key_value && (field_count == layout.key_index ||
-                           (field_count > layout.key_index && has_earlier_quote))) {
-      has_key_value = std::ranges::any_of(split_fields(field, "\""), layout.is_key_value);
-      is_prose = !layout.is_padded && raw_field.starts_with(' ');
+    const std::string_view field(part.begin(), part.end());
+    if (field_count == layout.key_index ||
+        (field_count > layout.key_index && can_be_shifted && has_earlier_quote)) {
+      has_key_value |= std::ranges::any_of(split_fields(field, "\""), [&](std::string_view value) {
+        return (!has_inner_whitespace(value) || has_joined_rows(value)) &&
+               layout.is_key_value(trim_whitespace(value));
+      });
     }
-    has_earlier_quote |= field.find('"') != std::string_view::npos;
+    has_earlier_quote |= std::ranges::count(field, '"') % 2 == 1;
     ++field_count;
   }
-  return has_key_value && field_count > 1 &&
-         (has_ditto_mark || (field_count >= layout.column_count && !is_prose));
+  return has_key_value && field_count >= layout.required_column_count;
 }
 
-enum class ShortRowKind : std::uint8_t { kNone, kUnquotedKey, kQuotedKey };
-
-// Returns kNone unless `line` can be a row that omits its last columns: it has only a key value at
-// key_index, and required_column_count fields besides that of a closing quote. A space before the
-// value, or before the second field if the key is the first, indicates prose.
-ShortRowKind classify_short_row(std::string_view line, bool starts_in_quotes,
-                                const RowLayout& layout) {
-  const std::size_t prose_index = std::max<std::size_t>(layout.key_index, 1);
-  ShortRowKind kind = ShortRowKind::kNone;
-  bool is_quoted = starts_in_quotes;
-  std::size_t min_field_count = layout.required_column_count;
-  std::size_t index = 0;
-  for (const auto part : std::views::split(line, layout.separator)) {
-    const std::string_view raw_field(part.begin(), part.end());
-    const std::string_view field = trim_whitespace(raw_field);
-    const auto quote_count = std::ranges::count(field, '"');
-    if (index == layout.key_index && quote_count == 0 &&
-        (!has_inner_whitespace(field) || has_joined_rows(field)) && layout.is_key_value(field)) {
-      kind = is_quoted ? ShortRowKind::kQuotedKey : ShortRowKind::kUnquotedKey;
-    }
-    if (index == prose_index && !layout.is_padded && raw_field.starts_with(' '))
-      return ShortRowKind::kNone;
-    if (quote_count % 2 == 1) {
-      if (is_quoted) min_field_count = layout.required_column_count + 1;
-      is_quoted = !is_quoted;
-    }
-    ++index;
-  }
-  return index > prose_index && index >= min_field_count ? kind : ShortRowKind::kNone;
-}
-
-// True if stray quotes can have merged `min_row_count` rows into the record of `lines`, which has
-// `field_count` fields. A record with all columns is valid CSV, so short rows count only if it ends
-// with one.
-bool can_be_merged_rows(std::span<const TextLine> lines, std::size_t field_count,
-                        const RowLayout& layout, std::size_t min_row_count) {
-  std::size_t whole_row_count = 0;
-  std::size_t short_row_count = 0;
-  bool has_quoted_key = false;
-  ShortRowKind kind = ShortRowKind::kNone;
+// `record` spans `lines`. Stray quotes and a note that cites a row have the same bytes, so any of
+// them that can be a row is an error, except the lines of the record's own key value.
+void check_no_merged_row(const CsvRecord& record, std::span<const TextLine> lines,
+                         const RowLayout& layout) {
+  const CsvField key = layout.key_index < record.size() ? record[layout.key_index] : CsvField{};
+  const int last_key_line = advance_position(key.position, key.text).line;
+  const bool has_key = layout.is_key_value(key.text) || !is_comment_line(record[0].text);
   for (const TextLine& line : lines) {
-    if (can_be_whole_row(line.text, layout)) ++whole_row_count;
-    kind = classify_short_row(line.text, /*starts_in_quotes=*/&line != lines.data(), layout);
-    if (kind != ShortRowKind::kNone) ++short_row_count;
-    has_quoted_key |= kind == ShortRowKind::kQuotedKey;
+    if (has_key && line.number >= key.position.line && line.number <= last_key_line) continue;
+    if (!can_be_table_row(line.text, layout, /*can_be_shifted=*/&line == lines.data())) continue;
+    throw add_text_position(
+        PuzzleError({.message = fmt::format(
+                         "a quote merges the rows up to line {} into one; write the value in "
+                         "place of a ditto mark and a literal quote as \"\"\"\", or pass --format "
+                         "csv if they are one row",
+                         lines.back().number),
+                     .option = "format",
+                     .candidates = {"csv"}}),
+        {.line = lines.front().number});
   }
-  return whole_row_count >= min_row_count ||
-         (short_row_count >= min_row_count && has_quoted_key &&
-          (kind != ShortRowKind::kNone || field_count < layout.column_count));
 }
 
 // Throws if a field of `header` has several lines, of which one can be a row.
@@ -249,12 +204,6 @@ std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
   return static_cast<std::int64_t>(value);
 }
 
-std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
-  const std::int64_t count = parse_csv_integer(text).value_or(-1);
-  if (count < 0) return std::nullopt;
-  return count;
-}
-
 bool is_csv_header(std::string_view line, ColumnNames names) {
   return find_separator(line, names).has_value();
 }
@@ -276,8 +225,8 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
                    KeyPredicate is_key_value, std::size_t required_column_count,
                    PuzzleFormat format) {
   const std::string_view text(lines.front().text.begin(), lines.back().text.end());
-  const char separator = find_separator(lines.front().text, key_column).value_or(',');
-  CsvDocument document = parse_csv(text, separator, lines.front().number);
+  separator_ = find_separator(lines.front().text, key_column).value_or(',');
+  CsvDocument document = parse_csv(text, separator_, lines.front().number);
   if (!document.is_valid) {
     throw add_text_position({"",
                              "a CSV field has an unmatched quote; enclose the field in quotes, and "
@@ -295,61 +244,17 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
   }
   const std::vector<std::size_t> key_indices = list_matching_columns(header_, key_column);
   if (key_indices.empty() || format == PuzzleFormat::kCarCsv) return;
-  const RowLayout layout{.separator = separator,
-                         .is_padded = has_padded_field(text, separator),
-                         .column_count = header_.size(),
+  const RowLayout layout{.separator = separator_,
                          .required_column_count = required_column_count,
                          .key_index = key_indices[0],
                          .is_key_value = is_key_value};
   check_no_row_in_header(header_, layout);
-  RowLayout padded_layout = layout;
-  padded_layout.is_padded = true;
-  separator_ = separator;
-  key_index_ = layout.key_index;
-  is_key_value_ = is_key_value;
-  for (const auto& [first_line, last_line, field_count] : document.multiline_ranges) {
+  for (const auto& [first_line, last_line, record_index] : document.multiline_ranges) {
+    if (record_index == 0) continue;
     const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
     const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);
-    if (!can_be_merged_rows({begin, end}, field_count, layout, /*min_row_count=*/2) &&
-        !can_be_merged_rows({begin, end}, field_count, padded_layout, /*min_row_count=*/3)) {
-      continue;
-    }
-    throw add_text_position(
-        PuzzleError({.message = fmt::format(
-                         "a quote merges the rows up to line {} into one; write the value in "
-                         "place of a ditto mark and a literal quote as \"\"\"\", or pass --format "
-                         "csv if they are one row",
-                         last_line),
-                     .option = "format",
-                     .candidates = {"csv"}}),
-        {.line = first_line});
+    check_no_merged_row(records_[record_index - 1], {begin, end}, layout);
   }
-}
-
-std::optional<Diagnostic> CsvTable::find_quoted_row_warning(const CsvRecord& record) const {
-  if (is_key_value_ == nullptr) return std::nullopt;
-  int line_number = record.front().position.line;
-  for (std::size_t index = 0; index < record.size(); ++index) {
-    const CsvField& field = record[index];
-    const bool starts_on_new_line = field.position.line > line_number;
-    if (!starts_on_new_line && field.text.find_first_of("\r\n") == std::string::npos) continue;
-    line_number = field.position.line;
-    for (const TextLine& line : split_lines(field.text)) {
-      line_number = field.position.line + line.number - 1;
-      if (index == key_index_) continue;
-      std::size_t column = line.number > 1 || starts_on_new_line ? 0 : index;
-      for (const auto part : std::views::split(line.text, separator_)) {
-        if (column++ != key_index_ || !is_key_value_(trim_whitespace({part.begin(), part.end()})))
-          continue;
-        return add_text_position({"",
-                                  "the line can be a row, but quotes make it part of one field; "
-                                  "remove the quotes, or pass --format csv if it is a note"},
-                                 {.line = line_number})
-            .get_diagnostic();
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<std::size_t> CsvTable::find_column(ColumnNames names) const {
@@ -374,6 +279,16 @@ CsvRecord CsvTable::align_record(CsvRecord record, std::size_t last_required_col
   while (last_required_column + 1 == header_.size() && record.size() > header_.size() &&
          record.back().text.empty()) {
     record.pop_back();
+  }
+  // Two ditto marks enclose the separators between them, which shifts the later columns.
+  for (const CsvField& field : record) {
+    if (record.size() >= header_.size() || !field.text.starts_with(separator_) ||
+        !field.text.ends_with(separator_)) {
+      continue;
+    }
+    throw add_text_position(
+        {"", "two quotes merge several fields into one; write the value in place of a ditto mark"},
+        field.position);
   }
   if (record.size() <= header_.size()) {
     record.resize(header_.size(), {.position = record.back().position});

@@ -30,9 +30,6 @@ using KeyPredicate = bool (*)(std::string_view);
 // spreadsheets write them.
 std::optional<std::int64_t> parse_csv_integer(std::string_view text);
 
-// Returns a source's own figure. A negative one means that the source does not know it.
-std::optional<std::uint64_t> parse_stated_count(std::string_view text);
-
 // True if `line` is a CSV record with a field that is one of `names`.
 bool is_csv_header(std::string_view line, ColumnNames names);
 
@@ -48,9 +45,8 @@ PuzzleError make_leading_row_error(const TextLine& line);
 class CsvTable {
  public:
   // `lines` are consecutive results of split_lines, and the first one is the header. Rejects a
-  // record of which several lines have a key value: stray quotes, such as ditto marks, have merged
-  // rows, each with at least `required_column_count` fields. The `format` kCarCsv confirms
-  // such a record.
+  // record with a further line that has a key value and `required_column_count` fields, because
+  // stray quotes, such as ditto marks, can have merged rows. The `format` kCarCsv confirms it.
   CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value,
            std::size_t required_column_count, PuzzleFormat format);
 
@@ -67,14 +63,8 @@ class CsvTable {
   // because a separator in a value shifts the later columns.
   [[nodiscard]] CsvRecord align_record(CsvRecord record, std::size_t last_required_column) const;
 
-  // Returns a warning for the first line inside a quoted field of `record` that would have a key
-  // value in the key column if the quotes were literal. The format kCarCsv disables it.
-  [[nodiscard]] std::optional<Diagnostic> find_quoted_row_warning(const CsvRecord& record) const;
-
  private:
   char separator_ = ',';
-  std::size_t key_index_ = 0;
-  KeyPredicate is_key_value_ = nullptr;  // Null if quoted fields are not checked for rows.
   CsvRecord header_;
   std::vector<CsvRecord> records_;
 };

@@ -35,15 +35,25 @@ bool is_short_parking_board(std::string_view line) {
   }
 }
 
-// True for a line such as "A,A,.,B" or "4:0:3": short cells, of which one can be empty.
+// True for a line such as "A,A,.,B" or "4:0:3": only short cells.
 bool is_separated_grid_row(std::string_view line) {
   const std::vector<std::string_view> fields = split_fields(line, " \t,;:\"/");
   const auto is_short_cell = [](std::string_view field) {
     return field.size() <= 2 && (has_only_drawing_characters(field) || field == "*");
   };
   return line.find_first_of(",;:\t") != std::string_view::npos && fields.size() > 1 &&
-         line.find_first_of("._-0ox*") != std::string_view::npos &&
          std::ranges::all_of(fields, is_short_cell);
+}
+
+// One such row needs a symbol for an empty cell. Several can have a blank field instead.
+bool has_separated_grid_rows(std::span<const TextLine> lines) {
+  bool has_row = false;
+  for (const TextLine& line : lines) {
+    if (!is_separated_grid_row(line.text)) continue;
+    if (has_row || line.text.find_first_of("._-0ox*") != std::string_view::npos) return true;
+    has_row = true;
+  }
+  return false;
 }
 
 // True if the header lines.front() has one column, and is followed by a row of a grid and by no
@@ -197,7 +207,7 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
                        .option = "format",
                        .candidates = {"fogleman", "grid"}});
   }
-  if (!has_line(is_car_line) && has_line(is_separated_grid_row)) return PuzzleFormat::kGrid;
+  if (!has_line(is_car_line) && has_separated_grid_rows(lines)) return PuzzleFormat::kGrid;
   if (has_csv_extension) return PuzzleFormat::kCarCsv;
   // The first lines of a grid can be text.
   if (has_only_drawing_characters(first_line) ||

@@ -119,6 +119,15 @@ std::optional<GridReading> select_sized_reading(LineSpan lines, const ReadOption
   });
 }
 
+Diagnostic make_annotation_error(const TextLine& line) {
+  return add_text_position(
+             {"", fmt::format("{} can be a row together with text; move the text to a line of its "
+                              "own, or delete the line if it has no row",
+                              quote_text(trim_whitespace(line.text)))},
+             {.line = line.number})
+      .get_diagnostic();
+}
+
 Diagnostic make_ambiguity(const TextLine& line, std::string_view role, bool can_be_row) {
   Diagnostic diagnostic{
       .message =
@@ -137,6 +146,12 @@ Diagnostic make_ambiguity(const TextLine& line, std::string_view role, bool can_
 // Returns the error for the first or last of `reading.lines` if nothing shows that it is a row.
 std::optional<Diagnostic> find_ambiguous_line(const GridReading& reading, bool has_title,
                                               const ReadOptions& options) {
+  for (const TextLine* line : {&reading.lines.front(), &reading.lines.back()}) {
+    const OuterLine outer = analyze_outer_line(*line, reading.lines);
+    if (outer.begins_with_row && !outer.can_be_row && outer.has_word &&
+        has_inner_whitespace(line->text))
+      return make_annotation_error(*line);
+  }
   // As a row, a word makes a lot invalid, and that error names the piece.
   const bool is_confirmed =
       options.format != PuzzleFormat::kAuto || is_lot_stated(reading.drawing, options);
@@ -155,10 +170,90 @@ std::optional<Diagnostic> find_ambiguous_line(const GridReading& reading, bool h
   return std::nullopt;
 }
 
+// Returns the first parts of `text` that cut no word, and can have `cell_count` cells under some
+// separator. The limits bound the work per line, because each part costs a parse of the grid.
+std::vector<std::string_view> list_row_candidates(std::string_view text, std::size_t cell_count) {
+  constexpr std::size_t kMaxLabelBytes = 32;
+  constexpr std::size_t kMaxPartBytes = 160;
+  constexpr std::size_t kMaxPartCount = 24;
+  const auto is_in_word = [text](std::size_t index) {
+    return index < text.size() && (is_piece_label(text.substr(index, 1)) ||
+                                   static_cast<unsigned char>(text[index]) >= 0x80);
+  };
+  std::vector<std::string_view> parts;
+  for (std::size_t begin = 0; begin < std::min(text.size(), kMaxLabelBytes); ++begin) {
+    if (begin > 0 && is_in_word(begin - 1)) continue;
+    for (std::size_t end = begin + 1; end <= std::min(text.size(), begin + kMaxPartBytes); ++end) {
+      const std::string_view part = text.substr(begin, end - begin);
+      if (is_in_word(end) || part == text || trim_whitespace(part) != part) continue;
+      const std::size_t field_count = split_fields(part, " \t,;:|").size();
+      if (field_count > cell_count) break;
+      if (part.size() == cell_count || field_count == cell_count) parts.push_back(part);
+      if (parts.size() == kMaxPartCount) return parts;
+    }
+  }
+  return parts;
+}
+
+// Returns nullopt unless the rows of `drawing` are a grid of connected pieces.
+std::optional<RowCountProof> try_prove_row_count(const GridDrawing& drawing,
+                                                 const ReadOptions& options) {
+  try {
+    if (!has_connected_pieces(read_drawing_cells(drawing.rows))) return std::nullopt;
+  } catch (const PuzzleError&) {
+    return std::nullopt;
+  }
+  return find_row_count_proof(drawing, options);
+}
+
+// True if `prefix` is a label such as "Start:", or else `suffix` is a comment.
+bool is_set_apart(std::string_view prefix, std::string_view suffix) {
+  if (!prefix.empty()) {
+    return suffix.empty() && (trim_whitespace(prefix).ends_with(':') || prefix.ends_with("  ") ||
+                              prefix.ends_with('\t'));
+  }
+  return suffix.starts_with("  ") || suffix.starts_with('\t') ||
+         trim_whitespace(suffix).find_first_of("#/;%<") == 0;
+}
+
+// True if `line`, which `grid` omits, has a second reading as a row with a label or a comment:
+// with a part of it as another row, the grid is as valid as without.
+bool can_have_row(const TextLine& line, const BoundedGrid& grid, const ReadOptions& options) {
+  const bool is_above = line.number < grid.drawing_lines.front().number;
+  const TextLine& neighbor = is_above ? grid.drawing.rows.front() : grid.drawing.rows.back();
+  if (neighbor.number != (is_above ? grid.drawing_lines.front() : grid.drawing_lines.back()).number)
+    return false;  // A rule or an exit marker is between them.
+  const std::string_view text = trim_whitespace(line.text);
+  const std::vector<std::string_view> parts =
+      list_row_candidates(text, split_drawing_cells(grid.drawing.rows).front().size());
+  if (parts.empty()) return false;
+  GridDrawing drawing = grid.drawing;
+  for (TextLine& row : drawing.rows) row.text = trim_whitespace(row.text);
+  const RowCountProof proof = find_row_count_proof(drawing, options);
+  TextLine& row = *drawing.rows.insert(is_above ? drawing.rows.begin() : drawing.rows.end(), line);
+  return std::ranges::any_of(parts, [&](std::string_view part) {
+    row.text = part;
+    const OuterLine outer = analyze_outer_line(row, drawing.rows);
+    if (!outer.can_be_row || !outer.has_row_alphabet) return false;
+    const std::optional<RowCountProof> extended_proof = try_prove_row_count(drawing, options);
+    if (!extended_proof || *extended_proof < proof) return false;
+    if (*extended_proof > proof || outer.begins_with_row) return true;
+    // Many a sentence has a word of the grid's width, so that needs more evidence.
+    if (outer.has_foreign_word) return false;
+    const std::string_view prefix(text.begin(), part.begin());
+    const std::string_view suffix(part.end(), text.end());
+    if (is_set_apart(prefix, suffix)) return true;
+    return (prefix.empty() && !outer.has_unrelated_label) ||
+           ((prefix.empty() || suffix.empty()) && outer.continued_label_count > 1);
+  });
+}
+
 // Sets `ambiguity` if `lines`, which have no certain text, have a second reading.
 GridReading choose_reading(LineSpan lines, bool has_title, const ReadOptions& options,
                            std::optional<Diagnostic>& ambiguity) {
-  if (std::optional<GridReading> sized = select_sized_reading(lines, options)) {
+  std::optional<GridReading> sized = select_sized_reading(lines, options);
+  // A first row such as "2,,3" has two numbers too.
+  if (sized && !has_complete_tiles(lines)) {
     const bool can_be_row = is_size_line(lines[0].text) && !sized->drawing.exit &&
                             analyze_outer_line(lines[0], lines).can_be_row;
     if (can_be_row && options.format == PuzzleFormat::kAuto)
@@ -199,6 +294,12 @@ BoundedGrid find_grid_bounds(LineSpan lines, const ReadOptions& options) {
       grid.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
   }
   return grid;
+}
+
+void check_no_row_in_text(const BoundedGrid& grid, const ReadOptions& options) {
+  for (const TextLine& line : grid.text_lines) {
+    if (can_have_row(line, grid, options)) throw PuzzleError(make_annotation_error(line));
+  }
 }
 
 }  // namespace neroli

@@ -25,4 +25,8 @@ struct BoundedGrid {
 // Leaves the validation of the rows to read_drawing_cells.
 BoundedGrid find_grid_bounds(std::span<const TextLine> lines, const ReadOptions& options);
 
+// Throws PuzzleError if one of grid.text_lines has a second reading, as a row with a comment or a
+// label. Precondition: read_drawing_cells accepts the rows of `grid`.
+void check_no_row_in_text(const BoundedGrid& grid, const ReadOptions& options);
+
 }  // namespace neroli

@@ -157,6 +157,66 @@ TEST(GridBoundsTest, TakesNoMistypedRowForText) {
     EXPECT_NE(parse_error(fmt::format("{}\n{}", kUpperCaseTray, row)), "") << row;
 }
 
+TEST(GridBoundsTest, NamesAnOuterRowThatHasAComment) {
+  for (const std::string rows :
+       {kTray, kUpperCaseTray, kSquareLot, "4,1,3\n7,2,5\n8,0,6", "413\n725\n8.6",
+        "FACE\nBD..\nGHIJ", "1-2-3-4\n5-6-7-8\n9-10-11-0", "A A B\nC . B\nD E F",
+        "taxi taxi .\n. red .\n. red van", "BB...C\n...E.C\n.AAE.C>\n...E..\n....GG\nFF....",
+        "ooBoo\nAABoo\nooooo\nCCooo\nooooo"}) {
+    const std::size_t first_end = rows.find('\n');
+    for (const std::string comment : {"   # warm-up", "// end", "   from the blue box",
+                                      " (top row)", " note", "\tEasy", ", 8 moves", "  <- Übung"}) {
+      const std::string first = rows.substr(0, first_end) + comment + rows.substr(first_end);
+      EXPECT_THAT(parse_error(first), HasSubstr("line 1: ")) << first;
+      EXPECT_THAT(parse_error("Card 7\n" + first), HasSubstr("line 2: ")) << first;
+      for (const ReadOptions& options : {ReadOptions{}, kLiteral}) {
+        EXPECT_THAT(parse_error(rows + comment, options),
+                    HasSubstr(fmt::format("line {}: ", count_lines(rows))))
+            << rows << comment;
+      }
+    }
+  }
+}
+
+TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {
+  for (const char* text : {"#DIV/0!,1,3\n7,2,5\n8,0,6", "4,1,3\n7,0,5\n8,#REF!,6"})
+    EXPECT_THAT(parse_error(text), HasSubstr("\"#")) << text;
+}
+
+TEST(GridBoundsTest, NamesAFirstRowThatHasALabel) {
+  for (const char* text : {"Start: 4 1 3\n7 2 5\n8 0 6", "Start: 413\n725\n806",
+                           "Lot 1  BB.\n       AA.\n       ...", "Row 1: cab\nff.\ndde"}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be a row together with text")) << text;
+  }
+}
+
+TEST(GridBoundsTest, RequiresTheFormatIfEachRowHasACommentOrANumber) {
+  for (const char* text : {"4 1 3 # top\n7 2 5 # middle\n8 0 6 # bottom",
+                           "4 1 3 top\n7 2 5 middle\n8 . 6 bottom", "1 . . B\n2 A A B\n3 . . ."}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("row numbers or comments")) << text;
+    EXPECT_EQ(parse_error(text, kLiteral), "") << text;
+  }
+}
+
+TEST(GridBoundsTest, ReadsATitleWhoseFirstWordHasTheWidthOfTheGrid) {
+  for (const auto& [title, rows] : {std::pair("Puzzle 7", kSquareLot),
+                                    {"PUZZLE 7", kSquareLot},
+                                    {"Card 7", kTray},
+                                    {"easy (8 moves)", kTray},
+                                    {"CARD  7", kUpperCaseTray},
+                                    {"---- Card 7 ----", kUpperCaseTray},
+                                    {"Solution: 5 8 6", "1 2 3\n4 0 6\n7 5 8"}}) {
+    EXPECT_EQ(parse_puzzle(fmt::format("{}\n{}", title, rows)), parse_puzzle(rows)) << title;
+  }
+}
+
+TEST(GridBoundsTest, RequiresTheFormatForAWordThatContinuesSomePieces) {
+  for (const char* word : {"HARD", "YARD", "FACE", "LAND"})
+    expect_ambiguous_row(fmt::format("{}\nBACD\nBG.I", word), 1);
+  EXPECT_THAT(parse_error("Card 7\nHARD\nBACD\nBE.F"), HasSubstr("line 2: "));
+  EXPECT_EQ(parse_puzzle("BEAD\nBEAD\nC..F").row_count, 3);
+}
+
 // Returns a tray of one-cell pieces, dominoes and empty cells, with shuffled labels.
 std::vector<std::string> generate_tray(std::mt19937& random, std::string labels) {
   std::ranges::shuffle(labels, random);

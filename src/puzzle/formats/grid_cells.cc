@@ -37,8 +37,42 @@ std::optional<std::string> find_empty_tile(std::vector<std::string> cells) {
   return cells[0];
 }
 
+// Returns no row unless `separator` divides `rows` into the tiles 1 to n and one blank field, whose
+// cell is an empty view. Omits the blank columns around them.
+std::vector<RowCells> split_tiles_with_blank_field(std::span<const TextLine> rows, char separator) {
+  if (rows.size() < 2 || rows.size() > kMaxBoardSide) return {};
+  std::vector<RowCells> cells;
+  std::size_t begin = kMaxBoardSide;
+  std::size_t end = 0;
+  for (const TextLine& row : rows) {
+    if (std::ranges::count(row.text, separator) > 4 * kMaxBoardSide) return {};
+    RowCells& fields = cells.emplace_back();
+    for (const auto field : std::views::split(row.text, separator)) {
+      const RowCells words = split_fields({field.begin(), field.end()}, " \t\"");
+      if (words.size() > 1) return {};
+      fields.push_back(words.empty() ? std::string_view(field.begin(), 0) : words[0]);
+      if (words.empty()) continue;
+      begin = std::min(begin, fields.size() - 1);
+      end = std::max(end, fields.size());
+    }
+    if (separator == '\t' && row.precedes_tab) fields.push_back(row.text.substr(row.text.size()));
+  }
+  std::vector<std::string> tiles;
+  for (RowCells& fields : cells) {
+    if (end < begin + 2 || fields.size() < end) return {};
+    fields = RowCells(fields.data() + begin, fields.data() + end);
+    tiles.insert(tiles.end(), fields.begin(), fields.end());
+  }
+  if (std::ranges::count(tiles, "") != 1) return {};
+  std::ranges::replace(tiles, std::string(), std::string("."));
+  return find_empty_tile(tiles) == "." ? cells : std::vector<RowCells>{};
+}
+
 // Returns no row if whitespace, or nothing, separates the cells of `rows`.
 std::vector<RowCells> split_separated_rows(std::span<const TextLine> rows) {
+  for (const char separator : std::string_view(",;\t|")) {
+    if (auto cells = split_tiles_with_blank_field(rows, separator); !cells.empty()) return cells;
+  }
   for (const char separator : std::string_view(",;-_.:|")) {
     std::vector<RowCells> cells = split_rows_at(rows, separator);
     if (cells.empty()) continue;
@@ -49,6 +83,26 @@ std::vector<RowCells> split_separated_rows(std::span<const TextLine> rows) {
       return cells;
   }
   return {};
+}
+
+// Only complete tiles show that a blank field is a cell, and how many cells a row has.
+void check_no_blank_field(std::span<const TextLine> rows) {
+  for (const char separator : {',', ';'}) {
+    const auto has_separator = [&](const TextLine& row) {
+      return row.text.find(separator) != std::string_view::npos;
+    };
+    if (!std::ranges::all_of(rows, has_separator)) continue;
+    for (const TextLine& row : rows) {
+      for (const auto field : std::views::split(row.text, separator)) {
+        if (field.end() == row.text.end() ||
+            !split_fields({field.begin(), field.end()}, " \t\"").empty()) {
+          continue;
+        }
+        throw add_text_position({"", "a field is blank; write each empty cell as \".\""},
+                                locate_part(row, {field.begin(), field.end()}));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -68,14 +122,32 @@ std::vector<RowCells> split_drawing_cells(std::span<const TextLine> rows) {
 
 CellGrid read_drawing_cells(std::span<const TextLine> rows) {
   std::string text;
-  for (const RowCells& row : split_separated_rows(rows))
+  for (RowCells& row : split_separated_rows(rows)) {
+    std::ranges::replace(row, std::string_view(), std::string_view("."));
     text += fmt::format("{}\n", fmt::join(row, " "));
+  }
+  if (text.empty()) check_no_blank_field(rows);
   CellGrid grid = text.empty() ? parse_cell_grid("start", rows) : parse_cell_grid("start", text);
   if (grid.row_count > 1 && grid.column_count > 1) {
     if (const auto symbol = find_empty_tile(grid.cells)) replace_cells(grid, *symbol, ".");
   }
   translate_foreign_empty_symbols(grid);
   return grid;
+}
+
+bool has_complete_tiles(std::span<const TextLine> rows) {
+  try {
+    return make_ordered_tiles(read_drawing_cells(rows)).has_value();
+  } catch (const PuzzleError&) {
+    return false;
+  }
+}
+
+bool has_connected_pieces(const CellGrid& grid) {
+  return std::ranges::all_of(collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
+    return piece.first == "o" || piece.first == "x" ||
+           is_shape_connected(compute_shape(piece.second, grid.column_count));
+  });
 }
 
 bool can_have_hyphen_separators(std::span<const TextLine> rows) {

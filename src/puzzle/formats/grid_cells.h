@@ -17,8 +17,14 @@ using RowCells = std::vector<std::string_view>;
 std::vector<RowCells> split_drawing_cells(std::span<const TextLine> rows);
 
 // Like parse_cell_grid, but also accepts "," or ";" between the cells, and other punctuation
-// between complete tiles. Writes "." for each empty cell. Throws PuzzleError.
+// or a blank field among complete tiles. Writes "." for each empty cell. Throws PuzzleError.
 CellGrid read_drawing_cells(std::span<const TextLine> rows);
+
+// True if `rows` are a grid of the tiles 1 to n and one empty cell.
+bool has_complete_tiles(std::span<const TextLine> rows);
+
+// Ignores "o" and "x", which can be Fogleman's symbols. Throws PuzzleError for an invalid cell.
+bool has_connected_pieces(const CellGrid& grid);
 
 // True if every second column of `rows` has only "-", which read_drawing_cells takes for cells.
 bool can_have_hyphen_separators(std::span<const TextLine> rows);

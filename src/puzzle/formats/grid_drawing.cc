@@ -136,6 +136,18 @@ std::string_view remove_frame_side(std::string_view text, Edge edge, std::size_t
   return text;
 }
 
+// Such a rule has no sides, so it would mark an exit on both.
+void check_no_inner_rule(const TextLine& row) {
+  const RowCells characters = split_characters(trim_whitespace(row.text));
+  const auto is_junction = [](std::string_view character) {
+    return is_in_set(character, "+├┼┤╠╬╣");
+  };
+  const bool is_markdown_rule = row.text.find("--|-") != std::string_view::npos;
+  if (!is_markdown_rule && !is_junction(characters.front())) return;
+  throw add_text_position({"", "a frame cannot have a rule between two rows; delete the line"},
+                          {.line = row.number});
+}
+
 void remove_line_frame(GridDrawing& drawing) {
   std::vector<TextLine>& rows = drawing.rows;
   if (std::ranges::count_if(rows, begins_with_frame_side, &TextLine::text) < 2) return;
@@ -154,6 +166,7 @@ void remove_line_frame(GridDrawing& drawing) {
     rules.emplace_back(rows.back(), Edge::kBottom);
     rows.pop_back();
   }
+  for (std::size_t index = 1; index + 1 < rows.size(); ++index) check_no_inner_rule(rows[index]);
   const TextLine first_row = rows.front();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     std::string_view text = trim_whitespace(rows[index].text);

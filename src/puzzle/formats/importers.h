@@ -19,8 +19,8 @@ struct ImportedPuzzle {
   PuzzleDefinition definition{};
   PuzzleFormat format = PuzzleFormat::kAuto;
   std::vector<Diagnostic> warnings{};
-  std::optional<std::uint64_t> stated_moves{};
-  std::optional<std::uint64_t> stated_positions{};
+  std::optional<StatedFigure> stated_moves{};
+  std::optional<StatedFigure> stated_positions{};
   std::string tier{};
   std::optional<Edge> drawn_exit{};  // Of a bare grid with a marker or a gap in its frame.
 };

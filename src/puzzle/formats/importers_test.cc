@@ -27,8 +27,8 @@ TEST(BoardRowTest, ReadsFoglemanLinesAndRows) {
   }
   const PuzzleEntry entry = parse_puzzle_entries("08 " + board + " 57", "pack.txt")[0];
   EXPECT_EQ(entry.format, PuzzleFormat::kFogleman);
-  EXPECT_EQ(entry.stated_moves, 8U);
-  EXPECT_EQ(entry.stated_positions, 57U);
+  EXPECT_EQ(get_figure_value(entry.stated_moves), 8U);
+  EXPECT_EQ(get_figure_value(entry.stated_positions), 57U);
 }
 
 TEST(BoardRowTest, ReadsSignedAndUnknownCounts) {
@@ -37,8 +37,8 @@ TEST(BoardRowTest, ReadsSignedAndUnknownCounts) {
     const PuzzleEntry entry =
         parse_puzzle_entries(fmt::format("{0} {1} {0}", count, kFoglemanBoard), "pack.txt").at(0);
     EXPECT_EQ(entry.error, std::nullopt) << count;
-    EXPECT_EQ(entry.stated_moves, expected) << count;
-    EXPECT_EQ(entry.stated_positions, expected) << count;
+    EXPECT_EQ(get_figure_value(entry.stated_moves), expected) << count;
+    EXPECT_EQ(get_figure_value(entry.stated_positions), expected) << count;
   }
 }
 
@@ -118,10 +118,10 @@ TEST(BoardTableTest, ReadsColumnsByName) {
                            "pack.csv");
   ASSERT_EQ(entries.size(), 3);
   EXPECT_EQ(entries[0].name, long_name);
-  EXPECT_EQ(entries[0].stated_moves, 8U);
+  EXPECT_EQ(get_figure_value(entries[0].stated_moves), 8U);
   EXPECT_EQ(entries[0].parsed.value().puzzle.metric, Metric::kStep);
   EXPECT_EQ(entries[1].parsed.value().puzzle.name, "pack:5");
-  EXPECT_EQ(entries[1].stated_moves, std::nullopt);
+  EXPECT_EQ(get_figure_value(entries[1].stated_moves), std::nullopt);
   EXPECT_THAT(entries[2].error.value().message, HasSubstr("6 fields, the header has 5"));
 }
 

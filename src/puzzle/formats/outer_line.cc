@@ -3,64 +3,23 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
+#include <array>
 #include <map>
-#include <regex>
-#include <set>
 #include <string>
 
 #include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
+#include "puzzle/formats/prose.h"
 
 namespace neroli {
 namespace {
 
+constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kUpperCaseLabels = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 constexpr std::string_view kLowerCaseLabels = "abcdefghijklmnpqrstuvwyz";  // Without "o" and "x".
-constexpr std::size_t kMaxAnalyzedBytes = 512;  // Bounds the recursion of std::regex.
 
 bool contains_any(std::string_view text, std::string_view characters) {
   return text.find_first_of(characters) != std::string_view::npos;
-}
-
-// Returns the runs of three or more letters in `text` that are capitalized or have a vowel.
-// Consecutive letters, such as "abbc", are no word, nor is the "Ioo" of "IooJ".
-std::string collect_words(std::string_view text) {
-  static const std::regex word_pattern("[A-Z][a-z]{2,}|[a-z]{3,}|[A-Z]{3,}(?![a-z])");
-  text = text.substr(0, kMaxAnalyzedBytes);
-  std::string words;
-  for (std::cregex_iterator match(text.begin(), text.end(), word_pattern), end; match != end;
-       ++match) {
-    const std::string word = match->str();
-    const std::string letters = boost::to_lower_copy(word);
-    const auto is_gap = [](char left, char right) { return right != left && right != left + 1; };
-    const bool is_capitalized = word[0] != letters[0] && word[1] == letters[1];
-    const bool is_label_among_symbols =
-        word.find_first_not_of("ox", 1) == std::string::npos &&
-        std::ranges::count(split_fields(text, " \t.,:;!?-"), word) == 0;
-    if (std::ranges::adjacent_find(letters, is_gap) != letters.end() && !is_label_among_symbols &&
-        (is_capitalized || contains_any(letters, "aeiouy"))) {
-      words += word;
-    }
-  }
-  return words;
-}
-
-// One such character alone can be a mistaken symbol for an empty cell.
-bool has_non_ascii_word(std::string_view text) {
-  std::set<std::string_view> characters;
-  for (const std::string_view character : split_characters(text.substr(0, kMaxAnalyzedBytes))) {
-    if (character.size() > 1 && !has_only_drawing_characters(character))
-      characters.insert(character);
-  }
-  return characters.size() > 1;
-}
-
-// True for text such as "Lv-1", "No. 5", "V1.0" or "#12".
-bool is_numbered_name(std::string_view text) {
-  static const std::regex name_pattern(R"((#|[A-Za-z]+[-_.#]? ?)\d+(\.\d+)?)");
-  return text.size() <= kMaxAnalyzedBytes &&
-         std::regex_match(text.begin(), text.end(), name_pattern);
 }
 
 RowCells split_line_fields(std::string_view line) {
@@ -100,31 +59,6 @@ ReferenceRows find_reference_rows(const TextLine& outer_line, std::span<const Te
   return best == groups.end() ? ReferenceRows{} : best->second.rows;
 }
 
-// True if most `cells` are empty cells or walls, or continue a piece beside them or in the
-// neighbor, whose columns a typo can shift by one.
-bool resembles_row(const RowCells& cells, const ReferenceRows& rows) {
-  std::size_t match_count = 0;
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    const std::string_view cell = cells[index];
-    bool has_match =
-        cell == "." || cell == "#" ||
-        (cell.size() == 1 && contains_any(cell, "-_ox0") && contains_any(rows.text, cell));
-    for (std::size_t other = std::max<std::size_t>(index, 1) - 1; other <= index + 1; ++other) {
-      has_match |=
-          (other < rows.neighbor.size() && cell == rows.neighbor[other]) ||
-          (other < cells.size() && other != index && cell == cells[other] && is_piece_label(cell));
-    }
-    match_count += has_match ? 1 : 0;
-  }
-  return 2 * match_count > cells.size() || (rows.has_tokens && std::ranges::count(cells, ".") > 0 &&
-                                            cells.size() <= rows.neighbor.size() + 1);
-}
-
-bool is_cell(std::string_view text, const ReferenceRows& rows) {
-  return is_piece_label(text) || text == "." || text == "#" || text == "-" ||
-         (text == "_" && !contains_any(rows.text, "."));
-}
-
 // Returns the number of `cells` that equal the cell of the neighbor, and are none of `ignored`.
 int count_continued_cells(const RowCells& cells, const ReferenceRows& rows,
                           const RowCells& ignored = {}) {
@@ -134,6 +68,69 @@ int count_continued_cells(const RowCells& cells, const ReferenceRows& rows,
       ++count;
   }
   return count;
+}
+
+// True if most characters of `text` are ".", occur in the rows, or are of a class of their labels.
+bool has_row_alphabet(std::string_view text, const ReferenceRows& rows) {
+  const auto is_in_alphabet = [&](char byte) {
+    const auto is_in_used_class = [&](std::string_view labels) {
+      return contains_any(labels, {&byte, 1}) && contains_any(rows.text, labels);
+    };
+    return byte == '.' || contains_any(rows.text, {&byte, 1}) ||
+           std::ranges::any_of(std::array{kUpperCaseLabels, kLowerCaseLabels, kDigits},
+                               is_in_used_class);
+  };
+  return 2 * std::ranges::count_if(text, is_in_alphabet) > std::ssize(text);
+}
+
+// Returns the first `fields` that can be cells of `rows`, which have tokens. If the line has as
+// many fields as a row, a spreadsheet's error, such as "#REF!", is one of them.
+RowCells list_leading_tokens(const RowCells& fields, const ReferenceRows& rows) {
+  const RowCells labels = split_line_fields(rows.text);
+  const bool has_row_width = fields.size() == rows.neighbor.size();
+  const bool has_symbol_cell =
+      std::ranges::count(fields, ".") > 0 || (has_row_width && fields.back() == "#");
+  RowCells cells;
+  for (const std::string_view field : fields) {
+    const std::string_view token = field.substr(0, field.find_first_of("#/", 1));
+    const bool is_short = token.size() == 1 || (token.size() == 2 && parse_integer(token));
+    if (std::ranges::count(labels, token) > 0 || (is_short && has_row_alphabet(token, rows)) ||
+        (has_symbol_cell && (is_piece_label(token) || token == "#"))) {
+      cells.push_back(token);
+    } else if (has_row_width && field.size() > 3 && field[0] == '#' && !is_numbered_name(field)) {
+      cells.push_back(field);
+    } else {
+      break;
+    }
+  }
+  return cells;
+}
+
+// Returns the characters of `field` before any comment, unless they are prose or unlike `rows`.
+RowCells list_leading_characters(std::string_view field, const ReferenceRows& rows) {
+  const std::size_t width = rows.neighbor.size();
+  field = field.substr(0, field.find_first_of("#/", width - 1));
+  if (is_prose_field(field) || !has_row_alphabet(field.substr(0, width), rows)) return {};
+  return split_characters(field);
+}
+
+// True if the first cells of `text`, before any word, are a whole row. Over half a row suffices if
+// a symbol or a piece shows that they are cells.
+bool begins_with_row(std::string_view text, const ReferenceRows& rows) {
+  const RowCells fields = split_fields(text, " \t,;:\"()[]");
+  if (fields.empty()) return false;
+  const RowCells cells = rows.has_tokens ? list_leading_tokens(fields, rows)
+                                         : list_leading_characters(fields[0], rows);
+  const bool has_piece_or_symbol = std::ranges::adjacent_find(cells) != cells.end() ||
+                                   !std::ranges::all_of(cells, is_piece_label) ||
+                                   count_continued_cells(cells, rows) > 0;
+  return cells.size() > 1 && (cells.size() >= rows.neighbor.size() ||
+                              (has_piece_or_symbol && 2 * cells.size() > rows.neighbor.size()));
+}
+
+bool is_cell(std::string_view text, const ReferenceRows& rows) {
+  return is_piece_label(text) || text == "." || text == "#" || text == "-" ||
+         (text == "_" && !contains_any(rows.text, "."));
 }
 
 // True if `text`, whose words are `words`, has letters, digits or separators unlike the rows'.
@@ -174,7 +171,7 @@ bool has_row_notation(const RowCells& cells, const ReferenceRows& rows) {
 // True if `text` is a number beside rows without digits, or if `words`, its words, have a letter
 // from which no run of consecutive letters of `text` leads to a label of the rows.
 bool has_unrelated_label(std::string_view text, std::string_view words, const ReferenceRows& rows) {
-  if (parse_integer(text)) return !contains_any(rows.text, "0123456789");
+  if (parse_integer(text)) return !contains_any(rows.text, kDigits);
   const auto leads_to_rows = [&](char letter, int step) {
     for (; !contains_any(rows.text, {&letter, 1}); letter = static_cast<char>(letter + step)) {
       if (!contains_any(text, {&letter, 1})) return false;
@@ -194,7 +191,7 @@ bool is_decoration(const TextLine& line, std::span<const TextLine> lines,
     };
     const TextLine& next_line = &line == lines.data() ? lines[1] : lines[lines.size() - 2];
     return !is_size_line(line.text) && !is_rule(line) &&
-           (is_rule(next_line) || !resembles_row(split_characters(line.text), rows));
+           (is_rule(next_line) || !begins_with_row(line.text, rows));
   }
   const std::string_view text = trim_whitespace(line.text);
   return text.size() > 2 && contains_any(text.substr(0, 1), "=-_*~`") &&
@@ -227,16 +224,15 @@ OuterLine analyze_outer_line(const TextLine& line, std::span<const TextLine> lin
   const bool is_capitalized =
       contains_any(words, kUpperCaseLabels) && contains_any(words, kLowerCaseLabels);
   const int continued_label_count = count_continued_cells(cells, rows, {"o", "x", "0"});
-  const bool is_like_row = resembles_row(cells, rows) || (can_be_row && continued_label_count > 1);
-  // "Coffee" and "P77" resemble rows by their repeated characters.
-  const bool is_name =
-      is_foreign &&
-      (can_be_row ? is_numbered_name(text) && continued_label_count < 2
-                  : is_numbered_name(text) ||
-                        (rows.has_tokens ? !has_tokens && contains_any(words, kLowerCaseLabels)
-                                         : is_capitalized));
+  const bool has_leading_cells = begins_with_row(text, rows);
+  const bool is_unrelated = !has_leading_cells && has_unrelated_label(text, words, rows);
+  // A word can continue two pieces by chance, as "HARD" does above "BACD".
+  const bool can_be_chance = !has_tokens && !words.empty() && is_prose_field(text) &&
+                             (is_unrelated || (continued_label_count + 1 < std::ssize(cells) &&
+                                               std::ranges::adjacent_find(cells) == cells.end()));
+  const bool is_like_row = has_leading_cells || (can_be_row && continued_label_count > 1);
   const bool has_word = !words.empty() || is_foreign;
-  const bool can_be_text = has_word && (!is_like_row || is_name);
+  const bool can_be_text = has_word && !is_like_row;
   // "AAI." begins with a piece of two cells, not with a word.
   const bool is_sentence =
       continued_label_count == 0 && !words.empty() && text == words + "." && text[0] != text[1];
@@ -247,9 +243,12 @@ OuterLine analyze_outer_line(const TextLine& line, std::span<const TextLine> lin
       std::abs(extra_cell_count) <= 1 &&
       (!is_foreign || (has_only_cells && !is_capitalized && contains_any(text, ".")));
   return {.can_be_row = can_be_row,
+          .begins_with_row = has_leading_cells,
+          .has_row_alphabet = has_row_alphabet(fmt::to_string(fmt::join(cells, "")), rows),
           .has_only_labels = has_only_labels || is_sentence,
-          .continues_neighbor = count_continued_cells(cells, rows) > 1,
-          .has_unrelated_label = !is_like_row && has_unrelated_label(text, words, rows),
+          .continues_neighbor = count_continued_cells(cells, rows) > 1 && !can_be_chance,
+          .continued_label_count = continued_label_count,
+          .has_unrelated_label = is_unrelated,
           .has_word = has_word,
           .can_be_text = can_be_text,
           .has_foreign_word = can_be_text && is_foreign,

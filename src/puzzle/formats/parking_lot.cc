@@ -58,6 +58,16 @@ bool has_lower_case_labels(const CellGrid& grid) {
   });
 }
 
+void translate_walls_beside_lower_case(CellGrid& grid, bool is_wall_confirmed) {
+  if (!has_cell(grid, "x") || has_cell(grid, "#")) return;
+  const std::vector<CellIndex> cells = collect_labeled_cells(grid, kDrawingSymbols).at("x");
+  if (is_vehicle(cells, grid.column_count) && !is_wall_confirmed) {
+    throw PuzzleError(locate_diagnostic(
+        grid, cells[0], R"(x can be a vehicle or walls; use another label, or write "#")"));
+  }
+  replace_cells(grid, "x", "#");
+}
+
 std::vector<std::string> list_lane_vehicles(const CellGrid& grid, LotExit exit) {
   const bool is_row = is_side_edge(exit.edge);
   const int stride = is_row ? 1 : grid.column_count;

@@ -37,9 +37,13 @@ void translate_foreign_empty_symbols(CellGrid& grid);
 // Throws if the untranslated `grid` can be a lot with a vehicle "0" and with "o" for empty cells.
 void check_no_vehicle_zero(const CellGrid& grid);
 
-// True if a label other than "o" and "x" is in lower case. Those two are then labels as well, and
-// otherwise Fogleman's symbols for an empty cell and a wall.
+// True if a label other than "o" and "x" is in lower case. Those two can then be labels too,
+// and are otherwise Fogleman's symbols for an empty cell and a wall.
 bool has_lower_case_labels(const CellGrid& grid);
+
+// Writes "#" for each "x" of a lot that has other lower-case labels and no "#". Throws PuzzleError
+// if they can be a vehicle, unless `is_wall_confirmed`.
+void translate_walls_beside_lower_case(CellGrid& grid, bool is_wall_confirmed);
 
 // Returns the labels of the vehicles that move along the lane of `exit`, the nearest to it first.
 std::vector<std::string> list_lane_vehicles(const CellGrid& grid, LotExit exit);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include <functional>
+#include "puzzle/formats/stated_figure.h"
 #include "puzzle/resolver.h"
 
 namespace neroli {
@@ -53,8 +54,8 @@ struct PuzzleEntry {
   std::optional<ParsedPuzzle> parsed{};
   std::optional<Diagnostic> error{};
   // The figures that a database row states beside its board.
-  std::optional<std::uint64_t> stated_moves{};
-  std::optional<std::uint64_t> stated_positions{};
+  std::optional<StatedFigure> stated_moves{};
+  std::optional<StatedFigure> stated_positions{};
   std::string tier{};  // From a table's column of that name. Valid UTF-8.
 };
 

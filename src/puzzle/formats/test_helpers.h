@@ -32,6 +32,10 @@ inline std::string parse_error(const std::string& text, const ReadOptions& optio
   return format_diagnostic(parse_diagnostic(text, options, path));
 }
 
+inline std::optional<std::uint64_t> get_figure_value(const std::optional<StatedFigure>& figure) {
+  return figure ? std::optional(figure->values.at(0)) : std::nullopt;
+}
+
 inline Puzzle make_lot(const std::string& start, const std::string& target) {
   return resolve_puzzle({.kind = PuzzleKind::kParking, .start = start, .target = target}).puzzle;
 }

@@ -46,7 +46,7 @@ TEST(CarListTest, ReadsOneSeparatorQuotedFieldsAndOtherCoordinates) {
   for (const char* text :
        {"car;orientation;weight;row;col;length\nB;V;2;2;4;2\nX;H;1,2;3,0;1E+00;2",
         "car,orientation,note,col,row,length\nB,V,a;b\tc,4,2,2,\nX,H,,1,3,2,",
-        "car,orientation,col,row,length,note\nB,V,4,2,2,\nX,H,1,3,2,\"\"\"red\"\"\n\nC,H,1,1,2\"",
+        "car,orientation,col,row,length,note\nB,V,4,2,2,\nX,H,1,3,2,\"\"\"red\"\"\n\nC, H\"",
         "car,orientation,col,row,length\nB,V,3,1,2\nX,H,0,2,2",
         "car, orientation, \"x,y\", length\nB, V, \"4,4\", 2\nX, H, \"1,4\", 2",
         "id,direction,x,y,size\nB,vertical,3,1,2\nX,horizontal,0,2,2"}) {
