@@ -12,7 +12,7 @@
 ## The pause
 
 Three nodes had to replay what five had held, and spilled. Each full disk excluded its node, so the others filled sooner. The one retry resumed with all ranges on the last node, and was
-no fair test of the five. The simulator shows the same: over 32 pauses in 8 settings that need no recovery without one, 12 failed the job. Now none does.
+no fair test of the five. The simulator shows the same: over 32 pauses in 8 settings that need no recovery without one, 13 failed the job. Now none does.
 
 1. **Full disks fail only an undisturbed search.** Each node remembers whether the search has lost a machine or data. If so, the decision to fail becomes a new start on all machines, with
    empty logs. That is the search that the user would have had without the fault.

@@ -15,14 +15,15 @@ Three earlier fixes made nodes and the driver remember a mismatch, which does no
 | Resume only from a snapshot whose step has ended. | Every recovery would repeat a whole step on all survivors, and hold two snapshots in memory. |
 | Replicate the rejected steps. | It misses the mismatch that no round has reached. |
 | A routed record per destination, with the sender's total. | A relay that drops a frame's runs drops that record too. |
-| A checksum per destination in the report, which all members merge. | Chosen. |
+| A checksum per slot in the report, which all members merge. | Committed first. It adds 4 bytes per member to every end marker: about 86 KB per member and round at 500 members. |
+| The same, but each checksum only travels to its destination. | Chosen. |
 
 **Fix.** Before a member logs a round, it compares the runs that it has received with the senders' reports, and those that it holds with its own
 counts. Each snapshot and output entry has the checksum of its content in its header, and the replay round that reads it compares that. A cut's checksum is
 that of its input, less what its tasks have read, plus their seeds. This replaces the digests that cuts kept in memory, which an evacuation lost, and the removal of
 snapshots after a mismatch. `spec/verified_input.pml` has a counterexample for each of the three checks.
 
-**Cost.** 4 bytes per member in each end marker, 8 per member in each output entry, and one pass over a member's run headers per round. The segment
+**Cost.** About 6 bytes per stage for each pair of members that exchanges runs, 8 per member in each output entry, and one pass over a member's run headers per round. The segment
 format is now 7, so an upgrade restarts running searches.
 
 **What remains.** A bit error in a step that exceeds `max_positions`. And a handover timeout keeps the input of a replayed step before that step ends: its deliveries

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/routed_run.h"
+#include "engine/protocol/run_checksum.h"
 #include "search/runs/record_run.h"
 
 namespace neroli {
@@ -118,7 +119,8 @@ void RoundExchange::send_watermarks() {
     Watermark& watermark = watermarks_[stage];
     if (missing_count == 0 || missing_count > watermark.max_missing_count) continue;
     record_probe("engine.send_watermark");
-    send_summary(stage, FrameKind::kRoutedRuns, std::exchange(watermark.summary, {}));
+    send_summary(stage, FrameKind::kRoutedRuns, watermark.summary);
+    watermark.summary.Clear();
     watermark.max_missing_count = missing_count / 2;
   }
 }
@@ -154,14 +156,37 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
 
-void RoundExchange::send_summary(std::size_t stage, FrameKind kind,
-                                 const wire::RoundSummary& summary) {
-  const std::string bytes = summary.SerializeAsString();
+// Each takes the route of a relayed run.
+std::map<Slot, wire::RoundSummary> RoundExchange::take_deliveries(
+    std::size_t stage, wire::RoundSummary& summary) const {
+  std::map<Slot, wire::RoundSummary> summaries;
+  for (const std::uint64_t delivery : std::exchange(*summary.mutable_deliveries(), {})) {
+    const Slot destination = get_delivery_destination(delivery);
+    if (destination >= grid_.get_width()) {
+      throw CorruptDataError(
+          fmt::format("round={}: a delivery has destination={}", round_, destination));
+    }
+    const Slot hop = destination == slot_ ? slot_ : grid_.get_next_hop(slot_, destination);
+    (hop != slot_ && peers_.at(hop).stage == stage ? summaries[hop] : summary)
+        .add_deliveries(delivery);
+  }
+  return summaries;
+}
+
+void RoundExchange::send_summary(std::size_t stage, FrameKind kind, wire::RoundSummary& summary) {
+  const std::map<Slot, wire::RoundSummary> additions = take_deliveries(stage, summary);
+  SumList remaining_deliveries = std::exchange(*summary.mutable_deliveries(), {});
+  const std::string common_bytes = summary.SerializeAsString();
+  *summary.mutable_deliveries() = std::move(remaining_deliveries);
   const AcknowledgementMode mode = kind != FrameKind::kEndMarker && defers_acknowledgements_
                                        ? AcknowledgementMode::kDeferred
                                        : choose_acknowledgement_mode(stage);
   for (auto& [slot, peer] : peers_) {
     if (peer.stage != stage || !peer.is_receiver) continue;
+    std::string bytes = common_bytes;
+    // Concatenated messages parse as their merge.
+    if (const auto addition = additions.find(slot); addition != additions.end())
+      addition->second.AppendToString(&bytes);
     append_to_frame(bytes, peer.unsent_routed_runs);
     send_frame(peer, kind, bytes.size(), peer.is_measured ? AcknowledgementMode::kPrompt : mode);
   }

@@ -80,7 +80,11 @@ class RoundExchange {
   void relay_routed_runs(Slot destination, std::string_view routed_runs);
   void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
                   AcknowledgementMode mode = AcknowledgementMode::kPrompt);
-  void send_summary(std::size_t stage, FrameKind kind, const wire::RoundSummary& summary);
+  // Moves the deliveries that leave in `stage` out of `summary`, and returns them by peer.
+  std::map<Slot, wire::RoundSummary> take_deliveries(std::size_t stage,
+                                                     wire::RoundSummary& summary) const;
+  // `summary` loses the deliveries that it sends.
+  void send_summary(std::size_t stage, FrameKind kind, wire::RoundSummary& summary);
   void receive_direct_frame(NodeId sender, const Frame& frame);
   void update_seal(Slot slot);
   // `stage` is the first in which this member forwards the routed runs of `slot`.

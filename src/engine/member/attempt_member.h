@@ -152,7 +152,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     RoundPlan plan;
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
-    std::uint64_t received_checksum = 0;  // Of the runs of all tags.
+    // Of the runs of all tags.
+    std::map<Slot, std::uint64_t> sent_checksums;
+    std::uint64_t received_checksum = 0;
     bool has_lacked_memory = false;
     // The queued tasks read it.
     std::shared_ptr<std::atomic<bool>> is_interrupted = std::make_shared<std::atomic<bool>>();

@@ -310,8 +310,7 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
 
 void AttemptMember::send_routed_runs(TaskResult& result) {
   for (const auto& [destination, checksum] : result.routed_checksums) {
-    if (destination != kNoOwner)
-      add_delivery_checksum(get_table()->get_report(), static_cast<int>(destination), checksum);
+    if (destination != kNoOwner) round_->sent_checksums[destination] += checksum;
     if (result.tag == kNextRoundTag) round_->log->add_output_checksum(destination, checksum);
   }
   for (auto& [destination, routed_runs] : result.routed_runs) {
@@ -361,12 +360,11 @@ void AttemptMember::add_received_run(const ReceivedRun& received) {
 }
 
 void AttemptMember::verify_deliveries(const wire::RoundSummary& summary) const {
-  const std::shared_ptr<RoundTable> table = get_table();
-  const auto slot = static_cast<int>(table->get_slot());
-  verify_run_checksum(
-      "the runs that a member has received", table->get_state().step(),
-      static_cast<std::uint32_t>(round_->received_checksum),
-      slot < summary.delivery_checksums_size() ? summary.delivery_checksums(slot) : 0);
+  std::uint32_t expected_checksum = 0;
+  for (const std::uint64_t delivery : summary.deliveries())
+    expected_checksum += static_cast<std::uint32_t>(delivery);
+  verify_run_checksum("the runs that a member has received", get_table()->get_state().step(),
+                      static_cast<std::uint32_t>(round_->received_checksum), expected_checksum);
 }
 
 void AttemptMember::send_report() {
@@ -383,6 +381,8 @@ void AttemptMember::send_report() {
     environment_.search_metrics.spilled_bytes += get_sum(counters, kSpilledByteCounter);
     update_metrics(get_sum(counters, kExpandedCounter));
   }
+  for (const auto& [destination, checksum] : round_->sent_checksums)
+    table.get_report().add_deliveries(encode_delivery(destination, checksum));
   round_->exchange->send_report(table.get_report());
   round_->plan.input = nullptr;
   // A round with a lookahead cannot be interrupted, so it must end within a handover's timeout.

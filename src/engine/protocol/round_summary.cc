@@ -20,12 +20,6 @@ void add_sums(SumList& sums, const SumList& addends, int first_index) {
     add_sum(sums, first_index + index, addends[index]);
 }
 
-void add_delivery_checksum(wire::RoundSummary& summary, int slot, std::uint64_t checksum) {
-  auto& checksums = *summary.mutable_delivery_checksums();
-  if (slot >= checksums.size()) checksums.Resize(slot + 1, 0);
-  checksums[slot] += static_cast<std::uint32_t>(checksum);
-}
-
 KeyDigest get_digest(const SumList& digests, RunRole role) {
   return {get_sum(digests, 2 * role), get_sum(digests, 2 * role + 1)};
 }
@@ -93,8 +87,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   add_sums(*summary.mutable_dropped_digests(), later.dropped_digests());
   add_sums(*summary.mutable_loaded_digests(), later.loaded_digests());
   add_sums(*summary.mutable_expected_digests(), later.expected_digests());
-  for (int slot = later.delivery_checksums_size() - 1; slot >= 0; --slot)
-    add_delivery_checksum(summary, slot, later.delivery_checksums(slot));
+  summary.mutable_deliveries()->MergeFrom(later.deliveries());
   summary.set_source_checksum_error(summary.source_checksum_error() +
                                     later.source_checksum_error());
   summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));

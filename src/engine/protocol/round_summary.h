@@ -52,8 +52,6 @@ std::uint64_t get_sum(const SumList& sums, int index);
 void add_sum(SumList& sums, int index, std::uint64_t value);
 void add_sums(SumList& sums, const SumList& addends, int first_index = 0);
 
-void add_delivery_checksum(wire::RoundSummary& summary, int slot, std::uint64_t checksum);
-
 KeyDigest get_digest(const SumList& digests, RunRole role);
 void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
 void clear_digest(SumList& digests, RunRole role);

@@ -26,6 +26,12 @@ inline std::uint64_t sum_run_checksums(const SumList& digests) {
   return checksum;
 }
 
+// A delivery tells a slot the low half of the checksum of the runs that one member has sent it.
+constexpr std::uint64_t encode_delivery(Slot destination, std::uint64_t checksum) {
+  return (std::uint64_t{destination} << 32) | static_cast<std::uint32_t>(checksum);
+}
+constexpr Slot get_delivery_destination(std::uint64_t delivery) { return delivery >> 32; }
+
 // Throws CorruptDataError, which names `subject`, unless the two are equal.
 void verify_run_checksum(const char* subject, std::uint64_t step, std::uint64_t checksum,
                          std::uint64_t expected_checksum);
