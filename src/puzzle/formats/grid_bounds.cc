@@ -164,7 +164,9 @@ std::optional<Diagnostic> find_ambiguous_line(const GridReading& reading, bool h
     // A title shows where the rows begin, unless it has a second line. A caption can follow them.
     const bool is_row = !outer.has_only_labels || outer.continues_neighbor ||
                         (has_title && !outer.has_unrelated_label && (is_first || !outer.has_word));
-    if (outer.can_be_row && !is_confirmed && (!is_row || outer.has_foreign_word))
+    const LineSpan other_lines = reading.lines.subspan(is_first ? 1 : 0, reading.lines.size() - 1);
+    if (outer.can_be_row && !is_confirmed &&
+        (!is_row || outer.has_foreign_word || has_complete_tiles(other_lines)))
       return make_ambiguity(line, role, /*can_be_row=*/true);
   }
   return std::nullopt;

@@ -214,6 +214,7 @@ TEST(GridBoundsTest, RequiresTheFormatForAWordThatContinuesSomePieces) {
   for (const char* word : {"HARD", "YARD", "FACE", "LAND"})
     expect_ambiguous_row(fmt::format("{}\nBACD\nBG.I", word), 1);
   EXPECT_THAT(parse_error("Card 7\nHARD\nBACD\nBE.F"), HasSubstr("line 2: "));
+  EXPECT_THAT(parse_error("Card 7\n3 5 2\n4 1 .\n7 8 6\nA to Z"), HasSubstr("line 5: "));
   EXPECT_EQ(parse_puzzle("BEAD\nBEAD\nC..F").row_count, 3);
 }
 
