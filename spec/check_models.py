@@ -151,6 +151,7 @@ CONFIGURATIONS = {
         "PARTITION OMIT_ORIENTATION",
         "PARTITION OMIT_EARLIER_ACTIONS",
     ],
+    "verified_input": ["", "OMIT_DELIVERY_CHECK", "OMIT_HELD_CHECK", "OMIT_SOURCE_CHECK"],
     "bounded_search": ["", "OMIT_LIMIT_IN_HISTORY", "OMIT_STOP_AT_SEED", "OMIT_TRACE_RESET"],
     "resumption": [
         "",

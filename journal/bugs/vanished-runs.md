@@ -36,4 +36,5 @@ and sources are verified, but not that the member still holds the runs that it h
 | Two attempts can run the `START` of a later phase in one history, and choose different representations. | The choice enters the ID of that output entry. | `SearchHistoryTest.RepresentationThatAStartChoosesEntersTheIdOfItsOutput` |
 | A node that knows of a later checkpoint answers an offer of the older one as if it had stored it. After a rollback to that one, it had fewer copies than its holders assumed. | Such a rollback requests a new checkpoint, whose epoch no node declines. | `RecoveryPlanTest.RollbackToAReplacedCheckpointRequestsANewOne` |
 
-**Tests.** `CombinedFaultsTest.LossOfAMachineDoesNotHideAVanishedRun`, `CutOfWrongInputTest.LossOfAMemberDoesNotHideAnOmission`, and every eighth seed of `--combined`.
+**Tests.** `CombinedFaultsTest.LossOfAMachineDoesNotHideAVanishedRun`, `CutOfWrongInputTest.LossOfAMemberDoesNotHideAnOmission`,
+`MemberTableTest.RoundFailsIfTheMemberLosesARunThatItHasWritten`, and every eighth seed of `--combined`.

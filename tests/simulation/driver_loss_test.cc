@@ -81,5 +81,37 @@ TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
   EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 30);
 }
 
+// The record of a submission with `wait` is not yet stored when its driver loses power. The members
+// keep the work of that search, and the repeated submission starts another one, without a recovery.
+TEST(DriverLossTest, ResubmissionOfALostRecordCountsOnlyItsOwnExpansions) {
+  const SolvedPuzzle& puzzle = get_large_job_puzzle();
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.work_duration = scenario.options.message_latency = {10us, 100us, 0, 100us};
+  scenario.tuning.min_cached_step_time = {};
+  LargeJob job(scenario, puzzle);
+  Simulator& simulator = job.cluster.simulator;
+  JobSubmission submission{puzzle.name, puzzle.canonical_puzzle, "key", {}};
+  submission.wait_timeout = 1min;
+  const std::uint64_t earlier_count = get_probe_counts()["engine.rebalance"];
+  job.cluster.get_service(0).submit_jobs({submission}, SIZE_MAX, [](const auto& /*result*/) {});
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return get_probe_counts()["engine.rebalance"] > earlier_count + 9; }, 10s));
+  simulator.pause_node(0);  // The others then finish their tasks of the open step.
+  simulator.run_for(5ms);
+  simulator.power_off_node(0);
+  simulator.start_node(0);
+  ASSERT_TRUE(simulator.run_until([&] { return job.cluster.is_healthy(0); }, 60s));
+
+  std::string job_id;
+  job.cluster.get_service(0).submit_jobs({submission}, SIZE_MAX, [&](const auto& result) {
+    job_id = std::get<std::vector<Job>>(result).at(0).id;
+  });
+  ASSERT_TRUE(simulator.run_until([&] { return !job_id.empty(); }, 60s));
+  job.select_job(job_id);
+  const SearchStatistics statistics = job.wait_for_end(0).outcome.value().statistics;
+  EXPECT_LE(statistics.positions_expanded,
+            puzzle.result.reachable_positions * (statistics.recoveries + 1));
+}
+
 }  // namespace
 }  // namespace neroli::simulation
