@@ -83,9 +83,14 @@ function showError(error) {
   showNodes({ nodes: lastCluster.nodes.map((node) => ({ ...node, state: "unknown" })) });
 }
 
-export function watchCluster(signal) {
+// Calls `handleToken({name, role})` after each reply.
+export function watchCluster(signal, handleToken = () => {}) {
   signal.addEventListener("abort", () => getElement("cluster-error").replaceChildren());
   const options = { signal, timeoutMs: STATUS_TIMEOUT_MS };
-  const update = async () => showCluster(await requestJson("v1/cluster", options));
+  const update = async () => {
+    const cluster = await requestJson("v1/cluster", options);
+    showCluster(cluster);
+    handleToken(cluster.token);
+  };
   poll({ signal, intervalMs: STATUS_INTERVAL_MS, update, showError });
 }

@@ -1,9 +1,20 @@
 // Token entry and routing. The URL fragment selects the view; docs/page.md lists them.
 
 import { watchCluster } from "./cluster_view.js";
-import { forgetToken, getToken, storeToken } from "./common/api.js";
 import { getElement, handleClicks } from "./common/dom.js";
 import { guardDoubleClicks } from "./common/double_clicks.js";
+import {
+  beginSession,
+  confirmSession,
+  followSignOut,
+  getToken,
+  getUserName,
+  hasSessionEnded,
+  openUserItems,
+  signOut,
+  takeSessionMessage,
+} from "./common/session.js";
+import { loadDesign } from "./editor/design.js";
 import { watchDesign } from "./editor/editor.js";
 import { watchJobList } from "./jobs/job_list.js";
 import { watchJobTable } from "./jobs/job_table.js";
@@ -17,6 +28,10 @@ const ROUTES = [
   { pattern: /^/, viewId: "editor-view", watch: watchDesign },
 ];
 
+const SIGN_OUT_CHECK_INTERVAL_MS = 250;
+
+// The views keep the data of the first user of this document, so another user needs a reload.
+let documentUserName = null;
 let sessionController = new AbortController();
 let viewController = new AbortController();
 
@@ -34,17 +49,46 @@ function showRoute() {
   watchJobList(viewController.signal);
 }
 
-function restartSession(errorMessage = "") {
+function setWorkspaceVisible(isVisible) {
+  for (const id of ["workspace", "navigation"]) getElement(id).hidden = !isVisible;
+  showRoute();
+}
+
+async function openWorkspace(signal) {
+  if (documentUserName === null) {
+    documentUserName = getUserName();
+    await openUserItems();
+    loadDesign();
+  }
+  if (documentUserName !== getUserName()) location.reload();
+  else if (!signal.aborted) setWorkspaceVisible(true);
+}
+
+function stopSession() {
   sessionController.abort();
   sessionController = new AbortController();
-  const hasToken = getToken() !== null && errorMessage === "";
+  setWorkspaceVisible(false);
+}
+
+function restartSession(errorMessage = "") {
+  stopSession();
+  const { signal } = sessionController;
+  const hasToken = getToken() !== null;
   getElement("token-form").hidden = hasToken;
-  getElement("workspace").hidden = !hasToken;
-  getElement("navigation").hidden = !hasToken;
-  getElement("token-error").textContent = errorMessage;
-  if (hasToken) watchCluster(sessionController.signal);
-  else getElement("token").focus();
-  showRoute();
+  getElement("token-error").textContent = hasToken ? "" : errorMessage;
+  if (!hasToken) return getElement("token").focus();
+  if (hasSessionEnded()) return followSignOut();
+  const timer = setInterval(
+    () => hasSessionEnded() && restartSession(),
+    SIGN_OUT_CHECK_INTERVAL_MS,
+  );
+  signal.addEventListener("abort", () => clearInterval(timer));
+  if (getUserName() !== null) openWorkspace(signal);
+  watchCluster(signal, ({ name }) => {
+    if (getUserName() !== null) return;
+    confirmSession(name);
+    openWorkspace(signal);
+  });
 }
 
 getElement("token-form").addEventListener("submit", (event) => {
@@ -55,16 +99,19 @@ getElement("token-form").addEventListener("submit", (event) => {
     restartSession("A token consists of printable ASCII characters without spaces.");
     return;
   }
-  storeToken(token, getElement("remember-token").checked);
+  beginSession(token, getElement("remember-token").checked);
   restartSession();
 });
 handleClicks("show-job-list", () => getElement("jobs-heading").scrollIntoView());
-handleClicks("forget-token", () => {
-  forgetToken();
-  location.reload();
+handleClicks("forget-token", async () => {
+  stopSession();
+  await signOut();
+  if (getToken() !== null) restartSession();
 });
+// The browser can keep this document, and show it again on Back.
+window.addEventListener("pagehide", stopSession);
 window.addEventListener("unauthorized", ({ detail }) => restartSession(detail));
 window.addEventListener("hashchange", showRoute);
 
 guardDoubleClicks();
-restartSession();
+restartSession(takeSessionMessage());

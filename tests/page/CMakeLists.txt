@@ -6,7 +6,7 @@ function(add_page_test name script)
 endfunction()
 
 foreach(topic access action board drawing host_name job options phone reuse roles rules selection
-              storage table text tls)
+              sign_out storage table text tls)
   add_page_test(page_${topic} ${topic}_test.py)
   add_page_test(firefox_${topic} ${topic}_test.py)
   set_property(TEST firefox_${topic} PROPERTY LABELS ci_firefox)

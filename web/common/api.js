@@ -2,40 +2,15 @@
 
 import { parseExactJson } from "./exact_json.js";
 import { replaceOptionNames } from "./option_titles.js";
-import { sharedStore, tabStore } from "./storage.js";
+import { discardSession, getToken, hasSessionEnded } from "./session.js";
 
-const TOKEN_KEY = "neroli-token";
 const DEFAULT_TIMEOUT_MS = 10_000;
 export const BULK_TIMEOUT_MS = 60_000;
 
-export const getToken = () => tabStore.readItem(TOKEN_KEY) ?? sharedStore.readItem(TOKEN_KEY);
-
-// A token replaces the remembered one, which other tabs use, only once the node has accepted it.
-let tokenToRemember = null;
-
-export function storeToken(token, isPersistent) {
-  tabStore.writeItem(TOKEN_KEY, token);
-  tokenToRemember = isPersistent ? token : null;
-}
-
-export function forgetToken() {
-  for (const store of [tabStore, sharedStore]) store.writeItem(TOKEN_KEY, null);
-}
-
-function handleAcceptedToken(token) {
-  if (token === null || token !== tokenToRemember) return;
-  tokenToRemember = null;
-  if (sharedStore.writeItem(TOKEN_KEY, token)) tabStore.writeItem(TOKEN_KEY, null);
-}
-
 function handleRejectedToken(token) {
-  if (token !== getToken()) return;
-  for (const store of [tabStore, sharedStore]) {
-    if (store.readItem(TOKEN_KEY) === token) store.writeItem(TOKEN_KEY, null);
-  }
-  const detail =
-    token === null ? "Another tab has removed the token." : "The node rejected the token.";
-  window.dispatchEvent(new CustomEvent("unauthorized", { detail }));
+  if (token === null || token !== getToken()) return;
+  discardSession();
+  window.dispatchEvent(new CustomEvent("unauthorized", { detail: "The node rejected the token." }));
 }
 
 export class ApiError extends Error {
@@ -80,13 +55,10 @@ async function fetchWithTimeout(path, token, { query, headers, signal, timeoutMs
 // window event "unauthorized", whose `detail` is the reason. `options` are those of fetch, plus
 // `query` and `timeoutMs`.
 export async function requestText(path, options = {}) {
-  const token = getToken();
+  const token = hasSessionEnded() ? null : getToken();
   const { response, text } = await fetchWithTimeout(path, token, options);
   options.signal?.throwIfAborted();
-  if (response.ok) {
-    handleAcceptedToken(token);
-    return text;
-  }
+  if (response.ok) return text;
   if (response.status === 401) handleRejectedToken(token);
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
   const details = isJson ? JSON.parse(text).error : null;

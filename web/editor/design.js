@@ -57,11 +57,16 @@ const restoreDesign = (stored) =>
   );
 
 // The last one is the current design.
-const versions = loadHistory().map(restoreDesign);
-if (versions.length === 0) versions.push(DEFAULT_DESIGN);
+const versions = [DEFAULT_DESIGN];
 let undoneVersions = [];
 let lastMergeKey = null;
 let isStored = true;
+
+// Call it once, when the stores hold the items of the user.
+export function loadDesign() {
+  const storedVersions = loadHistory().map(restoreDesign);
+  if (storedVersions.length > 0) versions.splice(0, 1, ...storedVersions);
+}
 
 export const getDesign = () => versions.at(-1);
 

@@ -67,8 +67,15 @@ bindJobAction("cancel-job", async ({ job }) => {
   if (!confirm("Cancel this job? Its search cannot be resumed.")) return;
   await requestText(`${getJobPath(job.id)}/cancel`, { method: "POST" });
 });
+
+// Submits a puzzle of the shown job, unless that job has been deleted since the last update.
+async function solveJobPuzzle(puzzle, options, signal) {
+  await requestText(`${getJobPath(subject.job.id)}/puzzle`);
+  await solvePuzzle(deriveNativePuzzle(puzzle), options, signal);
+}
+
 bindJobAction("repeat-job", ({ job, puzzle }, signal) =>
-  solvePuzzle(deriveNativePuzzle(puzzle), { ...getJobOptions(job), force: true }, signal),
+  solveJobPuzzle(puzzle, { ...getJobOptions(job), force: true }, signal),
 );
 bindJobAction("edit-job", ({ job, puzzle }) => editPuzzle(puzzle, getJobOptions(job)));
 bindJobAction("play-job", ({ job, puzzle }) =>
@@ -93,9 +100,7 @@ const bindHardestAction = (id, action) =>
     action(getHardestPuzzle(subject), { tag: job.tag }, signal),
   );
 
-bindHardestAction("solve-hardest", (puzzle, options, signal) =>
-  solvePuzzle(deriveNativePuzzle(puzzle), options, signal),
-);
+bindHardestAction("solve-hardest", solveJobPuzzle);
 bindHardestAction("edit-hardest", editPuzzle);
 bindHardestAction("copy-hardest", (puzzle) => copyText(formatPuzzle(puzzle)));
 bindHardestAction("download-hardest", downloadPuzzle);

@@ -2,7 +2,7 @@
 
 import { Board } from "../board/board.js";
 import { loadReplay, pauseReplay } from "../board/replay.js";
-import { poll, requestJson } from "../common/api.js";
+import { poll, requestJson, sleep } from "../common/api.js";
 import {
   createElement,
   getElement,
@@ -25,6 +25,8 @@ import {
 } from "./job_figures.js";
 import { refreshJobList } from "./job_list.js";
 import { getJobPath } from "./job_requests.js";
+
+const DELETION_CHECK_INTERVAL_MS = 3000;
 
 const histograms = {
   depth: new Histogram(getElement("depth-histogram"), "Moves from the start"),
@@ -151,7 +153,7 @@ function showDeletedJob(jobId) {
   getElement("play-dialog").close();
 }
 
-// Shows the job and updates it until it ends or `signal` aborts.
+// Shows the job and updates it until it is deleted or `signal` aborts.
 export function watchJob(viewSignal, jobId) {
   resetView(jobId);
   const deletionController = new AbortController();
@@ -186,5 +188,19 @@ export function watchJob(viewSignal, jobId) {
     error.status === 410
       ? handleDeletion()
       : updateText(getElement("job-request-error"), error.message);
-  poll({ signal, intervalMs: 400, update, showError });
+  // An ended job changes only by its deletion, and its puzzle is usually smaller than its result.
+  const checkDeletion = async () => {
+    await requestJson(`${getJobPath(jobId)}/puzzle`, { signal });
+  };
+  const showDeletion = (error) => error.status === 410 && handleDeletion();
+  poll({ signal, intervalMs: 400, update, showError })
+    .then(() => sleep(DELETION_CHECK_INTERVAL_MS))
+    .then(() =>
+      poll({
+        signal,
+        intervalMs: DELETION_CHECK_INTERVAL_MS,
+        update: checkDeletion,
+        showError: showDeletion,
+      }),
+    );
 }
