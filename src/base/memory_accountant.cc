@@ -137,6 +137,17 @@ std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_waiting(
   }
 }
 
+bool MemoryAccountant::extend_reservation(MemoryReservation& reservation, std::uint64_t byte_count,
+                                          const std::stop_token& stop_token) const {
+  // A reply holds its reservation only briefly.
+  constexpr std::chrono::seconds kTimeout(5);
+  std::optional<MemoryReservation> grant = reserve_bytes_waiting(byte_count, kTimeout, stop_token);
+  if (!grant) return false;
+  grant->byte_count_ += std::exchange(reservation.byte_count_, 0);
+  reservation = std::move(*grant);
+  return true;
+}
+
 void MemoryAccountant::restore_headroom(std::uint64_t extra_bytes) const {
   const std::uint64_t free_bytes = (get_headroom_bytes() / 2) + extra_bytes;
   ledger_->evict_down_to(get_capacity_bytes() - std::min(get_capacity_bytes(), free_bytes));

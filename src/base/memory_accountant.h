@@ -74,6 +74,10 @@ class MemoryAccountant {
   [[nodiscard]] std::optional<MemoryReservation> reserve_bytes_waiting(
       std::uint64_t byte_count, std::chrono::milliseconds timeout,
       const std::stop_token& stop_token) const;
+  // Adds `byte_count` to `reservation` in that way, and waits for a few seconds at most. Returns
+  // false if it is refused. Precondition: `reservation` is empty, or evictable and of this object.
+  [[nodiscard]] bool extend_reservation(MemoryReservation& reservation, std::uint64_t byte_count,
+                                        const std::stop_token& stop_token) const;
   // Evicts in the same way until half of the headroom and `extra_bytes` are free.
   void restore_headroom(std::uint64_t extra_bytes = 0) const;
   // Counts memory that is already allocated, even past the capacity. The caller must bound it.

@@ -65,6 +65,18 @@ TEST(MemoryAccountantTest, EvictsOnlyTheShortfallUntilTheEvictorIsRemoved) {
   EXPECT_EQ(accountant.get_reserved_bytes(), 70U);
 }
 
+TEST(MemoryAccountantTest, ExtendsAReservationOnlyWithinTheCapacity) {
+  const MemoryAccountant accountant(100);
+  MemoryReservation reservation;
+  EXPECT_TRUE(accountant.extend_reservation(reservation, 60, {}));
+  EXPECT_FALSE(accountant.extend_reservation(reservation, 41, {}));
+  EXPECT_TRUE(accountant.extend_reservation(reservation, 40, {}));
+  EXPECT_EQ(reservation.get_byte_count(), 100U);
+  EXPECT_EQ(accountant.get_reserved_bytes(), 100U);
+  reservation = {};
+  EXPECT_EQ(accountant.get_reserved_bytes(), 0U);
+}
+
 TEST(MemoryAccountantTest, GrantsExactlyTheCapacityToConcurrentThreads) {
   const MemoryAccountant accountant(10'000);
   std::vector<std::vector<MemoryReservation>> reservation_lists(4);

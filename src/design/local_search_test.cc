@@ -16,7 +16,7 @@ LocalSearch search_sparse_board(std::uint64_t max_positions, std::uint64_t merge
       "goal":  [".......", ".......", ".......", ".......", ".......", ".......", "......A"]})");
   LocalSearch search(create_position_space(parsed.puzzle),
                      {.max_positions = max_positions,
-                      .memory_accountant = MemoryAccountant(8 << 20),
+                      .memory_accountant = MemoryAccountant(10 << 20),
                       .merge_threshold_bytes = merge_threshold_bytes});
   while (search.complete_next_depth()) {
   }

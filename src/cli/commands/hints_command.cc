@@ -98,7 +98,8 @@ void check_position_counts(const std::vector<PuzzleEntry>& entries) {
                        {.max_positions = free_bytes / row_bytes,
                         .memory_accountant = MemoryAccountant(kMaxHintSearchBytes),
                         .merge_threshold_bytes = kCommandMergeThresholdBytes});
-    const bool is_solvable = !collect_goal_keys(search).empty();
+    bool is_solvable = false;
+    while (search.complete_next_depth()) is_solvable |= search.has_goal();
     if (search.get_state() == LocalSearchState::kMemoryLimit)
       reject_search_memory(entry, kMaxHintSearchBytes, kAdvice);
     if (search.get_state() != LocalSearchState::kComplete)

@@ -75,7 +75,8 @@ TEST(ComponentHasherTest, IgnoresTheStartAndTheOrientationOfRandomPuzzles) {
     const Puzzle puzzle = resolve_puzzle(definition).puzzle;
     Puzzle mirrored = resolve_puzzle(mirror_definition(definition)).puzzle;
     LocalSearch search(create_position_space(mirrored), {});
-    collect_goal_keys(search);
+    while (search.complete_next_depth()) {
+    }
     const PositionSpace& space = search.get_space();
     mirrored = replace_start(
         mirrored, space.decode_key(space.find_smallest_position(search.list_deepest_keys())));

@@ -85,7 +85,9 @@ PieceRemovals test_small_removals(const Puzzle& puzzle, const PuzzleResult& resu
     if (position_budget > 0) {
       LocalSearch search(create_position_space(*reduced_puzzle), limits);
       is_removable = has_optimal_moves(search, result.optimal_moves, move_count.has_value());
-      position_budget -= std::min(position_budget, search.get_position_count());
+      // A search that has exceeded a limit can have expanded only a few of its positions.
+      position_budget -= std::min(
+          position_budget, is_removable ? search.get_position_count() : limits.max_positions);
     }
     if (!is_removable && !result.optimal_moves && is_goal_excluded_by_anchors(*reduced_puzzle))
       is_removable = true;

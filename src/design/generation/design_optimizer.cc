@@ -24,17 +24,18 @@ Key select_key(const LocalSearch& search, std::uint64_t salt,
                const std::function<bool(std::span<const KeyWord>)>& is_eligible) {
   const PositionSpace& space = search.get_space();
   const std::size_t word_count = space.get_key_word_count();
-  const std::vector<KeyWord> keys = search.list_keys();
-  std::span<const KeyWord> selected_key;
+  Key selected_key;
   std::uint64_t greatest_hash = 0;
-  for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-    const auto key = std::span(keys).subspan(offset, word_count);
-    const std::uint64_t hash = (hash_key(key) ^ salt) * kHashMultiplier;
-    if (hash < greatest_hash || !is_eligible(key)) continue;
-    greatest_hash = hash;
-    selected_key = key;
-  }
-  return {selected_key.begin(), selected_key.end()};
+  search.visit_keys(kPreviousRole, [&](std::span<const KeyWord> keys) {
+    for (; !keys.empty(); keys = keys.subspan(word_count)) {
+      const auto key = keys.first(word_count);
+      const std::uint64_t hash = (hash_key(key) ^ salt) * kHashMultiplier;
+      if (hash < greatest_hash || !is_eligible(key)) continue;
+      greatest_hash = hash;
+      selected_key.assign(key.begin(), key.end());
+    }
+  });
+  return selected_key;
 }
 
 }  // namespace
@@ -77,8 +78,7 @@ std::optional<GeneratedPuzzle> DesignOptimizer::select_start(std::uint64_t max_m
 DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   LocalSearch search(space, limits_);
-  std::vector<KeyWord> goal_keys = collect_goal_keys(search);
-  const std::uint64_t position_count = search.get_position_count();
+  const std::uint64_t position_count = search.restart_from_goals();
   const std::uint64_t search_work_count =
       position_count * space->get_key_word_count() *
       (puzzle.can_carry || puzzle.metric == Metric::kPush ? kGroupWorkFactor : 1);
@@ -89,17 +89,24 @@ DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
     return !avoids_gates || !covers_gate(puzzle, space->decode_key(key));
   };
   std::vector<Start> starts;
-  if (search.get_state() == LocalSearchState::kComplete && !goal_keys.empty()) {
-    search.restart_search(std::move(goal_keys));
-    while (search.complete_next_depth()) {
+  MemoryReservation memory;
+  // The vector doubles, and each key is an allocation.
+  const std::size_t start_bytes =
+      (3 * sizeof(Start)) + ((space->get_key_word_count() + 2) * sizeof(KeyWord));
+  if (search.get_state() == LocalSearchState::kRunning) {
+    while (search.complete_next_depth() &&
+           limits_.memory_accountant.extend_reservation(memory, start_bytes, limits_.stop_token)) {
       Key key = select_key(search, random_(), is_eligible);
       if (!key.empty()) starts.push_back({search.get_depth(), std::move(key)});
     }
     // A search that a limit has ended lacks the hardest starts.
-    if (search.get_state() != LocalSearchState::kComplete) starts.clear();
+    if (search.get_state() != LocalSearchState::kComplete) {
+      starts = std::vector<Start>();
+      memory = {};
+    }
     work_count_ += search_work_count + (kWorkPerDepth * search.get_depth());
   }
-  return {std::move(puzzle), space, std::move(starts), position_count};
+  return {std::move(puzzle), space, std::move(starts), position_count, std::move(memory)};
 }
 
 Puzzle DesignOptimizer::apply_start(const Start& start) const {

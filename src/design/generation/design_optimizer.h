@@ -55,6 +55,7 @@ class DesignOptimizer {
     std::shared_ptr<const PositionSpace> space;
     std::vector<Start> starts;  // A random one per distance from the goal, ascending.
     std::uint64_t position_count = 0;
+    MemoryReservation memory = {};  // Of `starts`.
 
     [[nodiscard]] std::uint64_t get_move_count() const {
       return starts.empty() ? 0 : starts.back().move_count;

@@ -65,10 +65,11 @@ void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& v
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   HintBuilder builder(puzzle, *space);
   const std::size_t word_count = space->get_key_word_count();
-  LocalSearch search(space, {.merge_threshold_bytes = kCommandMergeThresholdBytes});
-  std::vector<KeyWord> goal_keys = collect_goal_keys(search);
-  const bool is_solvable = !goal_keys.empty();
-  search.restart_search(is_solvable ? std::move(goal_keys) : space->get_start_key());
+  const LocalSearchLimits limits{.merge_threshold_bytes = kCommandMergeThresholdBytes};
+  LocalSearch search(space, limits);
+  search.restart_from_goals();
+  const bool is_solvable = search.get_state() == LocalSearchState::kRunning;
+  if (!is_solvable) search = LocalSearch(space, limits);
   for (std::vector<KeyWord> nearer_keys; search.complete_next_depth();) {
     std::vector<KeyWord> keys = search.list_keys();
     sort_unique_keys(keys, word_count);

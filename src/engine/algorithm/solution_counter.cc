@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
-#include "base/stop_check.h"
+#include "base/stop_scope.h"
 #include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
 #include "search/keys/key_array.h"

@@ -1,13 +1,19 @@
 #include "engine/log/trace_lookup.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "base/stop_scope.h"
 #include "engine/resources/failure.h"
-#include "search/keys/key_array.h"
+#include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
 
 namespace neroli {
 namespace {
+
+// Each page of a query enumerates all goals again. This many take the count most of an hour.
+constexpr std::uint64_t kMaxListedGoalCount = std::uint64_t{1} << 25;
 
 // Adds the goals of `source` to `keys`, and keeps only those that `query` requests.
 void add_goal_keys(const Representation& representation, const LayerQuery& query,
@@ -17,15 +23,24 @@ void add_goal_keys(const Representation& representation, const LayerQuery& query
     keys.resize(std::min(max_size, sort_unique_keys(keys, word_count).size()));
   };
   const KeyVisitor add_keys = [&](std::span<const KeyWord> goals) {
-    for (; !goals.empty(); goals = goals.subspan(word_count)) {
-      if (query.keys.empty() || is_key_less(query.keys.data(), goals.data(), word_count))
-        std::ranges::copy(goals.first(word_count), std::back_inserter(keys));
-    }
+    StopScope::check_stop();
+    append_keys_between(keys, goals, query.keys, {}, word_count);
     if (keys.size() > 2 * max_size) keep_smallest_keys();
   };
-  source(
-      [](const PrefixInterval& /*bounds*/) { return true; },
-      [&](const Run& run) { representation.visit_goal_keys(run, query.layer.depth(), add_keys); });
+  const RunFilter accept_run = [](const PrefixInterval& /*bounds*/) { return true; };
+  const std::uint64_t depth = query.layer.depth();
+  std::uint64_t min_goal_count = 0;
+  source(accept_run, [&](const Run& run) {
+    min_goal_count += query.keys.empty() ? representation.count_min_goals(run, depth) : 0;
+    if (min_goal_count > kMaxListedGoalCount) {
+      throw RepresentationError(
+          fmt::format("analyze cannot count the optimal solutions, which end in {} or more goal "
+                      "positions, and the limit is {}; omit that option",
+                      min_goal_count, kMaxListedGoalCount),
+          RepresentationLimit::kSolutionCount);
+    }
+    representation.visit_goal_keys(run, depth, add_keys);
+  });
   keep_smallest_keys();
 }
 
@@ -38,8 +53,10 @@ EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, Pre
   std::vector<KeyWord> found_keys;
   for (const EntryPointer& entry : entries) {
     const auto visit_runs = [&](const RunFilter& filter, const RunVisitor& visitor) {
-      visit_content(entry->content, filter,
-                    [&](RunRole /*role*/, const Run& run) { visitor(run); });
+      visit_content(entry->content, filter, [&](RunRole /*role*/, const Run& run) {
+        StopScope::check_stop();
+        visitor(run);
+      });
     };
     const auto search_entry = [&] {
       try {

@@ -7,7 +7,8 @@
 namespace neroli {
 
 // Answers `query` from `entries`, which are trace entries of its layer, and adds the outcome to
-// `reply`. Returns the unreadable entries. Blocks.
+// `reply`. Returns the unreadable entries. Blocks, and leaves the lookup incomplete once the
+// thread's StopScope is stopped.
 EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, PreparedPuzzle& puzzle,
                           wire::FindKeysReply& reply);
 

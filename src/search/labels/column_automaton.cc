@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/stop_scope.h"
 #include "search/labels/payload_bytes.h"
 
 namespace neroli::labels {
@@ -132,6 +133,7 @@ std::span<const Component> ColumnAutomaton::intern_components(std::size_t column
 }
 
 StateId ColumnAutomaton::intern_state(const Component& component, const CostList& costs) {
+  StopScope::check_stop();
   std::string definition;
   append_value(definition, component.blocked_cells);
   append_value(definition, component.index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -69,13 +70,15 @@ struct alignas(8) Conflicts {
 
 // Numbers the column states in the order of their discovery, and memoizes the operations on them.
 // IDs differ between processes, so no result may depend on their order. Thread-safe; a memoized
-// result takes no lock. Any method that is not const can throw RepresentationError.
+// result takes no lock. Any method that is not const can throw RepresentationError, and
+// TaskStoppedError within a StopScope.
 class ColumnAutomaton {
  public:
   // `layout` must outlive the automaton.
   ColumnAutomaton(const LabelLayout& layout, MemoryAccountant accountant);
 
   [[nodiscard]] const LabelLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const MemoryAccountant& get_accountant() const { return accountant_; }
   [[nodiscard]] std::size_t get_state_count() const { return state_count_.load(); }
   [[nodiscard]] std::size_t get_byte_count() const { return used_bytes_.load(); }
   // Returns true if what remains of a limit should be left to the buckets in progress.
@@ -85,6 +88,13 @@ class ColumnAutomaton {
     int sum = 0;
     for (const StateId state : states) sum += states_[state].max_cost;
     return sum;
+  }
+
+  // Returns the column that has the most placements in a label with `states`.
+  [[nodiscard]] std::size_t find_largest_column(const StateId* states) const {
+    const auto get_count = [this](StateId state) { return states_[state].placement_count; };
+    return std::ranges::max_element(states, states + layout_.columns.size(), {}, get_count) -
+           states;
   }
 
   // The result lives as long as the automaton.

@@ -10,6 +10,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/stop_scope.h"
 #include "search/labels/large_record_counter.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -124,6 +125,7 @@ class VectorDepthCounter final : public DepthCounter {
 
   // Multiplies the batch by the other columns, and moves the results to sums_.
   HWY_NOINLINE void finish_products() {
+    StopScope::check_stop();
     for (std::size_t column = 0; column < column_count_; ++column) {
       if (automaton_.get_layout().columns[column].get_placement_count() == 1) continue;
       for (std::size_t index = 0; index < product_count_; ++index) {

@@ -32,7 +32,7 @@ inline std::uint64_t count_positions(const ColumnAutomaton& automaton,
   return count;
 }
 
-// Counts the positions of records by depth. Not thread-safe.
+// Counts the positions of records by depth. Not thread-safe, and unusable after an exception.
 class DepthCounter {
  public:
   virtual ~DepthCounter() = default;

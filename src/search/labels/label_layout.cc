@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/errors.h"
+#include "base/stop_scope.h"
 
 namespace neroli::labels {
 namespace {
@@ -80,6 +82,10 @@ LabelLayout::LabelLayout(const Puzzle& puzzle, LabelParameters parameters)
   if (is_transposed_) std::swap(rows, columns);
   goal_rows = list_constrained_lanes(rows, all_goals);
   goal_columns = list_constrained_lanes(columns, all_goals);
+  for (GoalMask later_goals = 0; KeyedLane & column : columns | std::views::reverse) {
+    column.later_goals = later_goals;
+    for (const GoalMask mask : column.goal_masks) later_goals |= all_goals & ~mask;
+  }
   assign_key_fields(parameters.prefix_bit_count);
   for (const Lane& column : columns) diameter += column.compute_diameter();
   for (const PieceClass& piece_class : puzzle.classes) {
@@ -97,6 +103,7 @@ void LabelLayout::assign_goal_masks(const Puzzle& puzzle) {
     for (KeyedLane& lane : *lanes) lane.goal_masks.assign(lane.get_placement_count(), all_goals);
   }
   for (std::size_t index = 0; index < terms.size(); ++index) {
+    StopScope::check_stop();
     const GoalMask term = GoalMask{1} << index;
     for (const auto& [class_index, anchors] : terms[index].placements) {
       const int row = anchors[0] / board_column_count_;

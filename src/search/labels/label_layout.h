@@ -32,6 +32,7 @@ struct KeyedLane : Lane {
   using Lane::Lane;
 
   std::vector<GoalMask> goal_masks;  // By placement: the terms whose conditions on this lane hold.
+  GoalMask later_goals = 0;  // Of a column: the terms that have conditions on later columns.
   int key_shift = 0;
   std::uint32_t key_mask = 0;
 

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
+#include "base/stop_scope.h"
 #include "search/labels/candidate_writer.h"
+#include "search/labels/depth_counter.h"
 #include "search/labels/label_stepper.h"
 #include "search/labels/label_table.h"
 #include "search/labels/record_queries.h"
@@ -85,6 +88,7 @@ class LabelRepresentation final : public Representation {
         if (bucket_queries.empty()) continue;
         const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
         for (const Query& query : bucket_queries) {
+          StopScope::check_stop();
           if (!has_depth(*automaton, table, query.key, depth)) continue;
           found_keys.insert(found_keys.end(), query.key.begin(), query.key.end());
         }
@@ -97,17 +101,24 @@ class LabelRepresentation final : public Representation {
 
   void visit_goal_keys(const Run& run, std::uint64_t depth,
                        const KeyVisitor& visit) const override {
-    LabelTable<Label> table;
-    for (const Chunk& chunk : run.chunks) {
-      const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
-      for (const Label& label : table.labels) {
-        for (GoalMask goals = match_goals(*automaton, label); goals != 0; goals &= goals - 1) {
-          visit_goal_positions(
-              *automaton, label.key, label.get_view(depth), goals & -goals,
-              [&](const Position& position) { visit(space_->encode_position(position)); });
-        }
-      }
-    }
+    visit_goal_terms(run, [&](const ColumnAutomaton& automaton, const Label& label, GoalMask term) {
+      visit_goal_positions(
+          automaton, label.key, label.get_view(depth), term,
+          [&](const Position& position) { visit(space_->encode_position(position)); });
+    });
+  }
+
+  // Records are disjoint, but the goals of one record's labels and terms can overlap.
+  [[nodiscard]] std::uint64_t count_min_goals(const Run& run, std::uint64_t depth) const override {
+    std::map<RecordKey, std::uint64_t> record_counts;
+    visit_goal_terms(run, [&](const ColumnAutomaton& automaton, const Label& label, GoalMask term) {
+      if (compute_goal_depth(automaton, label.get_view(depth), term) != 0) return;
+      std::uint64_t& count = record_counts[label.key];
+      count = std::max(count, count_nearest_positions(automaton, label.states.data(), term));
+    });
+    std::uint64_t total = 0;
+    for (const auto& [key, count] : record_counts) total = add_counts(total, count);
+    return total;
   }
 
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t depth) const override {
@@ -151,6 +162,20 @@ class LabelRepresentation final : public Representation {
     }
     std::ranges::sort(queries, {}, &Query::prefix);
     return queries;
+  }
+
+  // Calls visit(automaton, label, term) for each goal term that a label's record can satisfy.
+  void visit_goal_terms(const Run& run, const auto& visit) const {
+    LabelTable<Label> table;
+    for (const Chunk& chunk : run.chunks) {
+      const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
+      for (const Label& label : table.labels) {
+        for (GoalMask goals = match_goals(*automaton, label); goals != 0; goals &= goals - 1) {
+          StopScope::check_stop();
+          visit(*automaton, label, goals & -goals);
+        }
+      }
+    }
   }
 
   // Returns the automaton whose state IDs the table then has.

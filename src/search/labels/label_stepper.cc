@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/stop_scope.h"
 #include "search/labels/candidate_writer.h"
 #include "search/labels/label_expander.h"
 #include "search/labels/record_retirer.h"
@@ -70,7 +71,7 @@ class BucketProcessor {
 
   // Returns false if buckets remain, because the automaton is nearly full.
   bool process_buckets(LabelTask& task) {
-    retirer_.begin_step(task.input, task.output);
+    retirer_.begin_step(task.input, task.output, [this, &task] { flush_large_output(task); });
     remote_candidates_.clear();
     while (const std::optional<KeyWord> prefix = find_first_prefix(task.records)) {
       load_bucket(task, *prefix, task.records);
@@ -144,18 +145,22 @@ class BucketProcessor {
     } else if (task.input.has_position_limit) {
       bound_uncounted_positions(task);
     }
-    const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
-    enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
-                  accountant_.get_capacity_bytes() + scratch_byte_limit_,
-                  RepresentationLimit::kMemory);
-    if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
-      excess_memory_.set_byte_count(scratch_bytes);
-      accountant_.restore_headroom();
-    }
+    reserve_bucket_memory();
     task.unreported_label_count += table_.labels.size();
     write_bucket(task, prefix);
     flush_output(task, std::min(kMaxUnsentBytes, scratch_byte_limit_ / 8) / sizeof(Label));
     if (task.unreported_label_count > kLabelsPerReport) report_progress(task);
+  }
+
+  void reserve_bucket_memory() {
+    const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
+    if (scratch_bytes <= scratch_byte_limit_ / 2) return;
+    enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
+                  accountant_.get_capacity_bytes() + scratch_byte_limit_,
+                  RepresentationLimit::kMemory);
+    if (scratch_bytes <= (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) return;
+    excess_memory_.set_byte_count(scratch_bytes);
+    accountant_.restore_headroom();
   }
 
   // The last labels of different chains belong to different records.
@@ -174,6 +179,7 @@ class BucketProcessor {
     for (std::size_t index = 0; index < table_.labels.size(); ++index) {
       const Label& label = table_.labels[index];
       for (GoalMask goals = match_goals(automaton_, label); goals != 0; goals &= goals - 1) {
+        StopScope::check_stop();
         const GoalMask term = goals & -goals;
         if (!table_.is_removed[index] &&
             compute_goal_depth(automaton_, label.get_view(task.input.depth), term) == 0) {
@@ -211,6 +217,8 @@ class BucketProcessor {
     output.successor_count += count_candidates() - earlier_count;
     if (table_.candidates.size() >= kMinJoinedCount) joiner_.join_candidates(&table_);
     task.input.throw_if_stopped();
+    reserve_bucket_memory();
+    flush_large_output(task);
     if (task.input.collect_sample && output.sample_keys.empty()) {
       output.sample_keys = space_.encode_position(
           find_nearest_position(automaton_, group[0].key, group[0].states.data(), 0));
@@ -261,6 +269,14 @@ class BucketProcessor {
     task.undrained_bytes = 0;
   }
 
+  // One label can have thousands of candidates and 64 goal labels, so a bucket can fill the
+  // buffers.
+  void flush_large_output(Task& task) {
+    const std::size_t max_count = scratch_byte_limit_ / 4 / sizeof(Label);
+    if (std::max(remote_candidates_.size(), retirer_.get_goal_labels().size()) > max_count)
+      flush_output(task, max_count);
+  }
+
   void report_progress(Task& task) const {
     const std::vector<std::uint64_t>& histogram = retirer_.get_histogram();
     const std::uint64_t count = std::accumulate(histogram.begin(), histogram.end(),
@@ -294,6 +310,7 @@ class LabelStepper final : public DepthStepper {
       : context_(context), scratch_byte_limit_(scratch_byte_limit) {}
 
   StepOutput run_step(const StepInput& input) override {
+    const StopScope stop_scope(input.stop_token);
     LabelTask task(input);
     for (const RunRole role : kStepInputRoles) {
       task.output.read_digests[role] =

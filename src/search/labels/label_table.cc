@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "base/stop_scope.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/labels/label_table.cc"
 #include <hwy/foreach_target.h>
@@ -220,6 +222,7 @@ void join_table_candidates(const ColumnAutomaton& automaton, std::uint32_t* cach
       [&](auto* table) {
         BatchJoiner joiner(automaton, cache_entries, *table);
         for (auto candidates = get_span(table->candidates); !candidates.empty();) {
+          StopScope::check_stop();
           const std::size_t size = std::min(candidates.size(), joiner.kMaxBatchSize);
           joiner.join_batch(candidates.first(size));
           candidates = candidates.subspan(size);

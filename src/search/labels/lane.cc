@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "base/stop_scope.h"
+
 namespace neroli::labels {
 
 Lane::Lane(LaneCars cars, bool is_slide, OffsetFilter filter)
@@ -107,6 +109,7 @@ std::size_t Lane::bound_component_count(CellMask blockable_cells) const {
   const CellMask enumerated_cells = blockable_cells & kMaxEnumeratedMask;
   std::vector<std::uint16_t> counts(enumerated_cells + 1);  // By the blocked cells among those.
   for (std::size_t placement = 0; placement < get_placement_count(); ++placement) {
+    StopScope::check_stop();
     CellMask entered_cells = 0;
     for (std::size_t car_index = 0; car_index < cars_.size(); ++car_index) {
       if (get_neighbor(placement, car_index, false) == kNoPlacement) continue;
@@ -144,9 +147,8 @@ void Lane::propagate_costs(std::span<const PlacementIndex> component, std::span<
 
 void Lane::insert_cars(std::size_t placement, PartialPosition& position) const {
   for (std::size_t car_index = 0; car_index < cars_.size(); ++car_index) {
-    const Car& car = cars_[car_index];
-    const std::uint32_t value = (car.class_index << 16) + car.first_lane_cell +
-                                (get_offset(placement, car_index) * car.cell_stride);
+    const std::uint32_t value =
+        (cars_[car_index].class_index << 16) + get_anchor(placement, car_index);
     position.insert(std::ranges::upper_bound(position, value), value);
   }
 }

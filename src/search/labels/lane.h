@@ -58,6 +58,10 @@ class Lane {
   // Lowers each costs[t] to the minimum over s of costs[s] + distance(component[s], component[t]).
   void propagate_costs(std::span<const PlacementIndex> component, std::span<Cost> costs) const;
 
+  [[nodiscard]] CellIndex get_anchor(std::size_t placement, std::size_t car_index) const {
+    const Car& car = cars_[car_index];
+    return car.first_lane_cell + (get_offset(placement, car_index) * car.cell_stride);
+  }
   void insert_cars(std::size_t placement, PartialPosition& position) const;
 
  private:

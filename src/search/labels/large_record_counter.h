@@ -8,7 +8,8 @@
 namespace neroli::labels {
 
 // DepthCounter::count_records for one record of any size. Its time depends on the number of
-// distinct cost vectors, not of positions. Throws RepresentationError if those are too many.
+// distinct cost vectors, not of positions. Throws RepresentationError if those are too many,
+// and TaskStoppedError.
 void count_large_record(const ColumnAutomaton& automaton, RecordLabels labels, int first_depth,
                         std::span<std::uint64_t> histogram);
 

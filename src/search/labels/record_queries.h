@@ -7,6 +7,8 @@
 #include "search/labels/column_automaton.h"
 
 // Queries about the positions of one record. Depths are relative, like those of LabelView.
+// Those whose work can grow with the positions throw TaskStoppedError within a StopScope, and
+// RepresentationError beyond their memory.
 
 namespace neroli::labels {
 
@@ -40,6 +42,10 @@ std::uint64_t count_goal_positions(const ColumnAutomaton& automaton, const State
 // of match_goals.
 int compute_goal_depth(const ColumnAutomaton& automaton, LabelView label, GoalMask term);
 
+// Returns the saturated number of the positions that have that depth.
+std::uint64_t count_nearest_positions(const ColumnAutomaton& automaton, const StateId* states,
+                                      GoalMask term);
+
 // Returns the smallest of the positions that have that depth. Every position satisfies term 0.
 Position find_nearest_position(const ColumnAutomaton& automaton, RecordKey key,
                                const StateId* states, GoalMask term);
@@ -47,6 +53,9 @@ Position find_nearest_position(const ColumnAutomaton& automaton, RecordKey key,
 // Visits the positions that satisfy `term`, and to which `label` gives the depth 0.
 void visit_goal_positions(const ColumnAutomaton& automaton, RecordKey key, LabelView label,
                           GoalMask term, const std::function<void(const Position&)>& visit);
+
+// Returns the least depth over `labels` of a position at which that is locally greatest.
+int estimate_max_depth(const ColumnAutomaton& automaton, RecordLabels labels);
 
 // Returns the smallest position whose least depth over `labels` is 0.
 std::optional<Position> find_smallest_position(const ColumnAutomaton& automaton, RecordKey key,

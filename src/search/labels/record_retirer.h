@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <numeric>
 #include <ranges>
@@ -29,9 +30,12 @@ class RecordRetirer {
         tombstones_(tombstones),
         counter_(create_depth_counter(automaton)) {}
 
-  // Continues the counts of `output`.
-  void begin_step(const StepInput& input, const StepOutput& output) {
+  // Continues the counts of `output`. The step calls `drain_goals` after it has added to
+  // get_goal_labels.
+  void begin_step(const StepInput& input, const StepOutput& output,
+                  std::function<void()> drain_goals) {
     input_ = &input;
+    drain_goals_ = std::move(drain_goals);
     depth_ = input.depth;
     const auto max_age = static_cast<std::uint64_t>(automaton_.get_layout().diameter) + 1;
     first_depth_ = -static_cast<int>(std::min(depth_, max_age));
@@ -100,21 +104,24 @@ class RecordRetirer {
       tombstones_.add_key(label.key, max_depth);
       if (const GoalMask goals = match_goals(automaton_, label)) record_goals(label, goals);
       if (input_->hashes_all_positions)
-        hasher_.hash_record(label.key, label.states.data(), std::nullopt, *input_);
+        hasher_.hash_record(label.key, label.states.data(), std::nullopt,
+                            count_positions(automaton_, label.states), *input_->hasher);
     }
     counter_->count_records(records_, first_depth_, histogram_);
   }
 
   void record_goals(const Label& label, GoalMask goals) {
-    goal_count_ =
-        add_counts(goal_count_, count_goal_positions(automaton_, label.states.data(), goals));
+    const std::uint64_t count = count_goal_positions(automaton_, label.states.data(), goals);
+    goal_count_ = add_counts(goal_count_, count);
     if (input_->hasher != nullptr && !input_->hashes_all_positions)
-      hasher_.hash_record(label.key, label.states.data(), goals, *input_);
-    for (; input_->collect_goals && goals != 0; goals &= goals - 1) {
+      hasher_.hash_record(label.key, label.states.data(), goals, count, *input_->hasher);
+    if (!input_->collect_goals) return;
+    for (; goals != 0; goals &= goals - 1) {
       Label goal_label{label.states, 0, 0, 0, 0, label.key};
       automaton_.convert_to_goal_states(goal_label.states, goals & -goals);
       goal_labels_.push_back(goal_label);
     }
+    drain_goals_();
   }
 
   // The newest label almost always decides.
@@ -134,6 +141,12 @@ class RecordRetirer {
   bool is_unfinished(RecordLabels labels) {
     if (labels.size() == 1 || std::ranges::min(labels, {}, &LabelView::depth).depth >= 0)
       return true;
+    // Each step would otherwise count a large record again.
+    constexpr std::uint64_t kMinLargeRecordSize = 1 << 16;
+    const std::span states(labels[0].states, automaton_.get_layout().columns.size());
+    if (count_positions(automaton_, states) >= kMinLargeRecordSize &&
+        estimate_max_depth(automaton_, labels) >= 0)
+      return true;
     return std::ranges::any_of(count_by_depth({&labels, 1}).subspan(-first_depth_),
                                [](std::uint64_t count) { return count > 0; });
   }
@@ -151,6 +164,7 @@ class RecordRetirer {
   std::unique_ptr<DepthCounter> counter_;
   std::uint64_t depth_ = 0;
   const StepInput* input_ = nullptr;
+  std::function<void()> drain_goals_;
   RecordHasher hasher_{automaton_};
   int first_depth_ = 0;  // Of histogram_, relative to depth_.
   std::vector<std::uint64_t> histogram_;

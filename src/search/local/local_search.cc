@@ -1,11 +1,9 @@
 #include "search/local/local_search.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "base/errors.h"
-#include "search/keys/key_sorter.h"
 #include "search/positions/depth_step.h"
 #include "search/positions/run_merge.h"
 
@@ -24,25 +22,35 @@ LocalSearch::LocalSearch(std::shared_ptr<const PositionSpace> space, LocalSearch
       stepper_(create_depth_stepper(space_, kLocalScratchBytes)),
       input_{.intervals = {PrefixInterval{}},
              .collect_goals = true,
-             .output_byte_limit = kLimitCheckBytes} {
-  restart_search(space_->get_start_key());
+             .output_byte_limit = kLimitCheckBytes,
+             .drains_positions = true} {
+  input_.has_parity = space_->is_bipartite();
+  runs_[kAcceptedRole].push_back(
+      {.run = encode_run(space_->get_start_key(), space_->get_key_word_count())});
 }
 
-void LocalSearch::restart_search(std::vector<KeyWord> keys) {
-  const std::size_t key_word_count = space_->get_key_word_count();
-  runs_ = {};
-  if (!keys.empty()) {
-    runs_[kAcceptedRole].push_back(
-        {.run = encode_run(sort_unique_keys(keys, key_word_count), key_word_count)});
+std::uint64_t LocalSearch::restart_from_goals() {
+  // A step holds a decoded chunk of each run.
+  constexpr std::size_t kMaxUnmergedRunCount = 64;
+  std::size_t merged_run_count = 0;
+  while (complete_next_depth()) {
+    goal_run_bytes_ += count_run_bytes(runs_[kGoalRole]);
+    move_runs(runs_[kGoalRole], goal_runs_);
+    if (goal_runs_.size() < (2 * merged_run_count) + kMaxUnmergedRunCount) continue;
+    goal_run_bytes_ = merge_candidate_runs(goal_runs_);
+    merged_run_count = goal_runs_.size();
   }
-  input_.has_parity = keys.size() == key_word_count && space_->is_bipartite();
+  if (state_ != LocalSearchState::kComplete || goal_runs_.empty()) return position_count_;
+  input_.has_parity &= goal_runs_.size() == 1 && goal_runs_.front().run.digest.count == 1;
+  runs_ = {};
+  move_runs(goal_runs_, runs_[kCandidateRole]);
   state_ = LocalSearchState::kRunning;
-  depth_count_ = position_count_ = 0;
-  reservation_ = limits_.memory_accountant.charge_bytes(0);
+  depth_count_ = goal_run_bytes_ = 0;
+  return std::exchange(position_count_, 0);
 }
 
 bool LocalSearch::complete_next_depth() {
-  // visit_positions can have omitted positions of the last depth.
+  // visit_keys can have omitted positions of the last depth.
   if (limits_.stop_token.stop_requested()) state_ = LocalSearchState::kStopped;
   if (state_ != LocalSearchState::kRunning) return false;
   StepOutput output;
@@ -53,10 +61,7 @@ bool LocalSearch::complete_next_depth() {
     return false;
   }
   advance_roles(runs_, std::move(output.runs));
-  std::uint64_t byte_count = kLocalScratchBytes;
-  for (const auto& runs : runs_) byte_count += count_run_bytes(runs);
-  reservation_.set_byte_count(byte_count);
-
+  if (!update_reservation()) return false;
   ++depth_count_;
   if (output.expanded_record_count == 0) state_ = LocalSearchState::kComplete;
   return state_ == LocalSearchState::kRunning;
@@ -91,9 +96,18 @@ StepOutput LocalSearch::run_step() {
 }
 
 std::uint64_t LocalSearch::merge_candidate_runs(std::vector<OwnedRun>& runs) {
-  const std::uint64_t other_bytes = reservation_.get_byte_count() - count_run_bytes(runs);
-  merge_owned_runs(runs, {.partition_map = &partition_map_, .stop_token = limits_.stop_token},
-                   space_->get_key_word_count());
+  const std::uint64_t input_bytes = count_run_bytes(runs);
+  const std::uint64_t other_bytes = reservation_.get_byte_count() - input_bytes;
+  // The output is at most as large as the input.
+  if (!reserve_bytes(input_bytes +
+                     (runs.size() * get_slice_scratch_size(space_->get_key_word_count()))))
+    return input_bytes;
+  try {
+    merge_owned_runs(runs, {.partition_map = &partition_map_, .stop_token = limits_.stop_token},
+                     space_->get_key_word_count());
+  } catch (const TaskStoppedError&) {
+    state_ = LocalSearchState::kStopped;
+  }
   std::uint64_t key_count = 0;
   for (const OwnedRun& owned : runs) key_count += owned.run.digest.count;
   // The keys are distinct and reachable.
@@ -104,17 +118,20 @@ std::uint64_t LocalSearch::merge_candidate_runs(std::vector<OwnedRun>& runs) {
 }
 
 bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {
-  // A reply holds its reservation only briefly, and this search cannot spill.
-  constexpr std::chrono::seconds kReservationTimeout(5);
-  const MemoryAccountant& accountant = limits_.memory_accountant;
-  const std::optional<MemoryReservation> grant =
-      accountant.reserve_bytes_waiting(byte_count, kReservationTimeout, limits_.stop_token);
-  if (grant) {
-    reservation_.set_byte_count(reservation_.get_byte_count() + byte_count);
-  } else {
-    state_ = LocalSearchState::kMemoryLimit;
-  }
-  return grant.has_value();
+  if (limits_.memory_accountant.extend_reservation(reservation_, byte_count, limits_.stop_token))
+    return true;
+  state_ = LocalSearchState::kMemoryLimit;
+  return false;
+}
+
+bool LocalSearch::update_reservation() {
+  const std::size_t slice_bytes = get_slice_scratch_size(space_->get_key_word_count());
+  std::uint64_t byte_count = kLocalScratchBytes + goal_run_bytes_;
+  for (const auto& runs : runs_) byte_count += count_run_bytes(runs) + (runs.size() * slice_bytes);
+  if (byte_count > reservation_.get_byte_count())
+    return reserve_bytes(byte_count - reservation_.get_byte_count());
+  reservation_.set_byte_count(byte_count);
+  return true;
 }
 
 std::vector<KeyWord> LocalSearch::decode_role(RunRole role) const {
@@ -127,12 +144,10 @@ std::vector<KeyWord> LocalSearch::decode_role(RunRole role) const {
 
 std::vector<KeyWord> LocalSearch::list_keys() const { return decode_role(kPreviousRole); }
 
-std::vector<KeyWord> LocalSearch::list_goal_keys() const { return decode_role(kGoalRole); }
-
 std::vector<KeyWord> LocalSearch::list_deepest_keys() const { return decode_role(kOlderRole); }
 
-void LocalSearch::visit_positions(RunRole role,
-                                  const std::function<void(const Position&)>& visit) const {
+void LocalSearch::visit_keys(RunRole role,
+                             const std::function<void(std::span<const KeyWord>)>& visit) const {
   const std::size_t key_word_count = space_->get_key_word_count();
   std::vector<KeyWord> keys;
   for (const auto& [owner, run] : runs_[role]) {
@@ -140,11 +155,18 @@ void LocalSearch::visit_positions(RunRole role,
       if (limits_.stop_token.stop_requested()) return;
       keys.clear();
       decode_slice(get_chunk_slice(run, chunk), key_word_count, keys);
-      for (std::size_t offset = 0; offset < keys.size(); offset += key_word_count) {
-        visit(space_->decode_key(std::span(keys).subspan(offset, key_word_count)));
-      }
+      visit(keys);
     }
   }
+}
+
+void LocalSearch::visit_positions(RunRole role,
+                                  const std::function<void(const Position&)>& visit) const {
+  visit_keys(role, [&](std::span<const KeyWord> keys) {
+    for (const std::size_t size = space_->get_key_word_count(); !keys.empty();
+         keys = keys.subspan(size))
+      visit(space_->decode_key(keys.first(size)));
+  });
 }
 
 std::optional<std::uint64_t> find_goal_depth(LocalSearch& search, std::uint64_t max_depth) {
@@ -153,14 +175,6 @@ std::optional<std::uint64_t> find_goal_depth(LocalSearch& search, std::uint64_t 
     if (search.get_depth() == max_depth) break;
   }
   return std::nullopt;
-}
-
-std::vector<KeyWord> collect_goal_keys(LocalSearch& search) {
-  std::vector<KeyWord> goal_keys;
-  while (search.complete_next_depth()) {
-    std::ranges::copy(search.list_goal_keys(), std::back_inserter(goal_keys));
-  }
-  return goal_keys;
 }
 
 }  // namespace neroli

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/stop_check.h"
+#include "base/stop_scope.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_set.h"
 

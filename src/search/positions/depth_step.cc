@@ -153,6 +153,7 @@ class BlockStepper final : public DepthStepper {
     std::size_t accepted_run_count = 0;
     std::size_t candidate_run_count = 0;
     std::uint64_t successor_byte_count = 0;
+    std::uint64_t drained_position_count = 0;  // Of kPreviousRole.
     bool has_filter = false;
     bool has_previous_filter = false;
   };
@@ -365,7 +366,8 @@ class BlockStepper final : public DepthStepper {
 
   static void count_positions(Task& task) {
     StepOutput& output = task.output;
-    std::uint64_t position_count = output.read_digests[kAcceptedRole].count;
+    std::uint64_t position_count =
+        output.read_digests[kAcceptedRole].count + task.drained_position_count;
     for (const OwnedRun& owned : output.runs[kPreviousRole])
       position_count += owned.run.digest.count;
     if (position_count != output.expanded_record_count) {
@@ -393,6 +395,14 @@ class BlockStepper final : public DepthStepper {
     }
   }
 
+  static void drain_positions(Task& task) {
+    for (const OwnedRun& owned : task.output.runs[kPreviousRole])
+      task.drained_position_count += owned.run.digest.count;
+    for (const RunRole role : {kPreviousRole, kGoalRole}) {
+      if (!task.output.runs[role].empty()) task.input.drain_runs(role, task.output.runs[role]);
+    }
+  }
+
   void drain_if_full(Task& task) const {
     const auto count_new_runs = [&](const std::vector<OwnedRun>& runs, std::size_t& run_count) {
       for (; run_count < runs.size(); ++run_count) {
@@ -401,6 +411,7 @@ class BlockStepper final : public DepthStepper {
     };
     count_new_runs(task.output.runs[kAcceptedRole], task.accepted_run_count);
     count_new_runs(task.output.runs[kCandidateRole], task.candidate_run_count);
+    if (task.input.drains_positions) drain_positions(task);
     if (task.successor_byte_count <= task.input.output_byte_limit) return;
     merge_dense_candidates(task);
     for (const RunRole role : {kCandidateRole, kAcceptedRole}) {

@@ -42,6 +42,7 @@ struct StepInput {
   // A step whose output exceeds the limit passes lists of it to the function, which empties them.
   std::uint64_t output_byte_limit = std::numeric_limits<std::uint64_t>::max();
   std::function<void(RunRole, std::vector<OwnedRun>&)> drain_runs = nullptr;
+  bool drains_positions = false;  // Single positions also drain their depth and its goals.
   // A step calls this after every few milliseconds of work, with the positions that it has counted
   // since, and any of their successors as keys of the PositionSpace. It throws to end the step.
   std::function<void(std::uint64_t position_count, std::span<const KeyWord> successor_keys)>

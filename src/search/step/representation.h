@@ -30,8 +30,8 @@ using KeyVisitor = std::function<void(std::span<const KeyWord> keys)>;
 // puzzle's PositionSpace.
 //
 // The records are a pure function of the puzzle and the RepresentationChoice. Every method is
-// thread-safe, can take long, and can throw CorruptDataError or RepresentationError. The defaults
-// are for the runs of record_run.h.
+// thread-safe, can take long, and can throw CorruptDataError or RepresentationError, and
+// TaskStoppedError within a StopScope. The defaults are for the runs of record_run.h.
 class Representation {
  public:
   virtual ~Representation() = default;
@@ -56,6 +56,13 @@ class Representation {
   // Precondition: `run` was in kPreviousRole after step `depth`.
   virtual void visit_goal_keys(const Run& run, std::uint64_t depth,
                                const KeyVisitor& visit) const = 0;
+
+  // Returns a lower bound of the distinct positions that visit_goal_keys passes. A representation
+  // overrides it if a run can stand for far more positions than it has bits.
+  [[nodiscard]] virtual std::uint64_t count_min_goals(const Run& /*run*/,
+                                                      std::uint64_t /*depth*/) const {
+    return 0;
+  }
 
   // Returns the smallest of the positions that have `depth` by `run`, or an empty key if there is
   // none. Precondition: `run` was in kPreviousRole after step `depth`.
