@@ -13,11 +13,6 @@
 namespace neroli {
 namespace {
 
-std::filesystem::path get_use_marker_path(const std::filesystem::path& directory,
-                                          const ClusterConfig& config) {
-  return directory / ("used-" + format_cluster_id(config.cluster_id));
-}
-
 // The secret distinguishes clusters whose cluster.toml has no nonce.
 StoreNote create_use_note(const ClusterConfig& config) {
   return {fmt::format("{:016x}:used:{:016x}", config.cluster_id,
@@ -31,9 +26,13 @@ bool is_writable_directory(const std::filesystem::path& directory) {
 
 }  // namespace
 
+std::string format_use_marker_name(std::uint64_t cluster_id) {
+  return std::string(kUseMarkerPrefix) + format_cluster_id(cluster_id);
+}
+
 bool is_cluster_used(const std::filesystem::path& directory, const ClusterConfig& config) {
   return !config.may_bootstrap || config.epoch > 0 ||
-         has_file(get_use_marker_path(directory, config)) ||
+         has_file(directory / format_use_marker_name(config.cluster_id)) ||
          !create_use_note(config).read_bytes().empty();
 }
 
@@ -46,7 +45,8 @@ std::optional<std::string> record_cluster_use(const std::filesystem::path& direc
   try {
     // The nodes of one directory can all do this at once, so no temporary file is renamed.
     if (is_writable_directory(directory)) {
-      const FileDescriptor marker(get_use_marker_path(directory, config), O_RDONLY | O_CREAT, 0644);
+      const FileDescriptor marker(directory / format_use_marker_name(config.cluster_id),
+                                  O_RDONLY | O_CREAT, 0644);
       if (is_durability_enabled()) FileDescriptor(directory, O_RDONLY | O_DIRECTORY).sync_file();
     }
     create_use_note(config).write_bytes("used");

@@ -6,13 +6,19 @@
 //
 // `directory` is that of cluster.toml.
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "node/cluster_config.h"
 
 namespace neroli {
+
+inline constexpr std::string_view kUseMarkerPrefix = "used-";
+
+std::string format_use_marker_name(std::uint64_t cluster_id);
 
 // True if the cluster is known to have been used: by `may_bootstrap` in cluster.toml, by the marker
 // `used-CLUSTER_ID` in `directory`, or by a note in this user's kernel keyring, which also reaches

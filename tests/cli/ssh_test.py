@@ -295,6 +295,9 @@ class SshTest(SshCase):
         self.assertEqual(len(find_processes(self.remote_directory)), 3)
         self.run_cluster("down")
         self.assertEqual(find_processes(self.remote_directory), [])
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "second")
+        errors = self.run_neroli("cluster", "up", "--dir", "second", expected_status=2).stderr
+        self.assertIn("another cluster", errors)
         self.run_cluster("up")
         self.assert_job_exists(job_id)
 

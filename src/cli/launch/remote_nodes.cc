@@ -8,6 +8,7 @@
 #include "cli/launch/data_directories.h"
 #include "cli/launch/node_processes.h"
 #include "cli/process.h"
+#include "node/bootstrap_permission.h"
 #include "node/cluster_config.h"
 #include "node/data_directory.h"
 #include "node/epoch_marker.h"
@@ -71,15 +72,15 @@ std::string format_identity_test(const std::filesystem::path& directory, std::ui
                      quote_for_shell(directory.string()));
 }
 
-// An epoch marker is kMarkerPrefix/NAME.
+// An epoch marker, and a marker of use in the host's own subdirectory, is kMarkerPrefix/NAME.
 // Each further line is kListingPrefix/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if
 // either identity file or the process's environment names the cluster, and else `other` or `none`.
 // A node can have several equal lines.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
                                   const ClusterConfig& config, std::span<const NodeId> node_ids) {
   return fmt::format(
-      R"({6}test -e {0} || exit 0; cd -- {0}; for file in */resize-{5}-*; do )"
-      R"(printf '\n{7}/%s\n' "${{file#*/}}"; done; )"
+      R"({6}test -e {0} || exit 0; cd -- {0}; for file in */resize-{5}-* {3}/{9}*; do )"
+      R"(test ! -e "$file" || printf '\n{7}/%s\n' "${{file#*/}}"; done; )"
       R"(for node in */node-*; do case $node in *.pid|*.log) node=${{node%.*}};; esac; )"
       R"(case $node in {8}*) data=$node;; esac; )"
       R"(pid=0; store=0; owner=none; )"
@@ -103,7 +104,7 @@ std::string format_listing_script(const std::string& remote_directory, const std
       quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
       format_cluster_id(config.cluster_id),
       format_store_listing(remote_directory + "/" + host, config, node_ids), kMarkerPrefix,
-      format_data_directory_cases(config, node_ids));
+      format_data_directory_cases(config, node_ids), kUseMarkerPrefix);
 }
 
 // Each argument is PROCESS_ID/HOST/node-ID.pid, or PROCESS_ID/ for an orphan. The last thread of a
@@ -158,8 +159,12 @@ RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory,
         if (has_service_store(names, cluster_id)) service_ids_.insert(static_cast<NodeId>(*id));
       }
     }
-    if (fields.size() == 2 && fields[0] == kMarkerPrefix)
+    if (fields.size() == 2 && fields[0] == kMarkerPrefix) {
       marker_epoch_ = std::max(marker_epoch_, parse_marker_epoch(fields[1], cluster_id));
+      // Nothing else shows a stopped cluster whose data directories are elsewhere.
+      has_other_cluster_ |= fields[1].starts_with(kUseMarkerPrefix) &&
+                            fields[1] != format_use_marker_name(cluster_id);
+    }
     if (fields.size() != 6 || fields[0] != kListingPrefix) continue;
     const std::optional<std::int64_t> node_id =
         parse_integer(fields[2].substr(fields[2].find('-') + 1));
