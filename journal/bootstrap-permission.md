@@ -44,3 +44,8 @@ one directory. A new cluster without a minority is ready after 3 s instead of 9 
 
 A wrong guess in the model: with the permission, omitting the boot records or the bootstrap's majority had no counterexample. Both rules still
 protect a replaced host that gets the new cluster's files, so `WIPES` now restores the permission.
+
+The first version could also stall a first start: seed 2380 wiped a marked node after the first boot record, so the others were neither empty nor
+established. The model had missed it, because its liveness property had been weakened along with the rule. Now only a cluster
+with a job may wait, and a node with a permission becomes marked once it has merged all nodes and found no job. Counting such a node in any case would also
+cover a job that arrives just after that wipe, but replaced hosts with a new cluster's files would then outvote the last store.

@@ -3,8 +3,9 @@
  *
  * Safety: the record is reported once a ready majority holds it, and every catch-up that starts
  * later gets it. Those nodes then hold it whenever they are ready, so no read misses it.
- * Liveness, with CHECK_RECOVERY: all nodes become ready by themselves while only a minority has lost
- * its stores, and so does any undamaged majority that has not rebooted. After `cluster recover` or
+ * Liveness, with CHECK_RECOVERY: all nodes become ready by themselves, unless a job exists and a
+ * majority has lost its stores or never had one. So does any undamaged majority that has not
+ * rebooted. After `cluster recover` or
  * `cluster bootstrap`, any majority does.
  *
  * A mark is in the memory of a process. The next process inherits it only if the host has a note
@@ -245,6 +246,10 @@ inline finish_catch_up(catch_up) {
 #ifndef OMIT_BOOTSTRAP
         ADD(marked_nodes, catch_up.owner)
 #endif
+#ifndef OMIT_RESUMED_BOOTSTRAP /* A marked node was lost after the first boot record. */
+     :: catch_up.source_count + 1 == REPLICA_COUNT && catch_up.offers_boot_record &&
+        (permitted_nodes & ~job_holders & catch_up.owner) -> ADD(marked_nodes, catch_up.owner)
+#endif
      :: else
      fi
   fi;
@@ -343,10 +348,10 @@ inline drop_corrupt_record() {
 /* Once a majority has bootstrapped the cluster, the other nodes count as lost disks. */
 #define UNDAMAGED_NODES \
   (~damaged_nodes & (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
-#ifdef OLD_MAJORITY /* Old stores stay established. */
-#define MIN_UNDAMAGED_COUNT 0
-#else
+#ifdef ANY_WIPES
 #define MIN_UNDAMAGED_COUNT HALF
+#else
+#define MIN_UNDAMAGED_COUNT (is_offered -> HALF : 0)
 #endif
 #define MUST_RECOVER \
   ((node_set == ALL_NODES && SIZE(UNDAMAGED_NODES) >= MIN_UNDAMAGED_COUNT) || \

@@ -366,6 +366,7 @@ TEST_F(CatchUpTest, EmptyMajorityWaitsForTheOperatorAlsoAfterItHasMergedAnOldSto
 TEST_F(CatchUpTest, EmptyMajorityServesAllJobsOnceItsStoresReturn) {
   const std::string id = solve_without_node_2_and_stop();
   const MemoryRecordStore store = cluster_.get_store(0);
+  cluster_.may_bootstrap = false;
   for (const NodeId node : {0, 1}) cluster_.get_store(node) = {};
   start_nodes({0, 1, 2});
   expect_wait_for_operator(id);
@@ -398,6 +399,13 @@ TEST_F(CatchUpTest, EmptyStoresOfAUsedClusterServeOnlyAfterABootstrap) {
   end_wait_of_all_nodes(/*may_bootstrap=*/true);
   cluster_.wait_until_healthy();
   EXPECT_EQ(cluster_.solve_job(0, "later").state, JobState::kComplete);
+}
+
+TEST_F(CatchUpTest, NewClusterStartsAfterTheLossOfAStoreThatItsBootstrapHasCounted) {
+  stop_all_nodes();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+  start_nodes({0, 1, 2});
+  cluster_.wait_until_healthy();
 }
 
 TEST_F(CatchUpTest, BootstrapNeedsEveryNodeThatTheOperatorHasNotNamed) {

@@ -188,6 +188,7 @@ void CatchUp::merge_replica_query(const SummaryResult& replica_query, bool may_o
         .has_offered_boot_record = replica.has_boot_record(),
         .has_complete_history = replica.has_complete_history(),
         .is_empty = replica.is_empty(),
+        .has_job_records = replica.get_index().get_record_count() > 0,
         .is_established = replica.is_established()};
     apply_action(choose_action(evidence, sources, is_merge_complete), sources.size() + 1);
   };

@@ -21,6 +21,11 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
       return CatchUpAction::kFinishFromMarkedStores;
     }
     if (is_recovering) return CatchUpAction::kFinishFromRemainingNodes;
+    // The bootstrap has lost a marked store after its first boot record.
+    if (has_all_nodes && evidence.may_bootstrap && !evidence.has_job_records) {
+      return evidence.is_established ? CatchUpAction::kRetry
+                                     : CatchUpAction::kWriteBootstrapHistoryFlag;
+    }
   }
   if (!evidence.is_empty || !evidence.is_voter || !evidence.may_bootstrap) {
     return store_count - established_count >= majority_size ? CatchUpAction::kWaitForOperator

@@ -21,6 +21,7 @@ struct CatchUpEvidence {
   bool has_offered_boot_record = false;
   bool has_complete_history = false;
   bool is_empty = false;  // The store has neither job records nor boot records.
+  bool has_job_records = true;
   bool is_established = false;
   bool is_voter = true;       // This node is in the set.
   bool may_bootstrap = true;  // The cluster's files or the operator say that it is new.
