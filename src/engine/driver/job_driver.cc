@@ -142,7 +142,10 @@ wire::RoundSummary JobDriver::take_directives() {
 void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                              Duration elapsed) {
   width_ = std::max(summary.busy_microseconds_size(), 1);
-  if (std::cmp_greater(width_, state.width())) attempt_->narrowing_end_round = state.round() + 2;
+  if (std::cmp_greater(width_, state.width())) {
+    attempt_->narrowing_end_round = state.round() + 2;
+    attempt_->narrowing_end_time = environment_.clock->get_time() + tuning_.silence_timeout;
+  }
   if (width_ > 1 && state.step() > state_.step() && timeline_.size() < kMaxTimelineSize) {
     timeline_.push_back(describe_depth(state_, summary, elapsed));
   }

@@ -73,8 +73,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
-    // Until this round, members that a narrower step has left out can still be in their last one.
+    // Until both this round and this time, members that a narrower step has left out can still be
+    // in their last round. The rounds of the others do not wait for them.
     std::uint64_t narrowing_end_round = 0;
+    TimePoint narrowing_end_time = TimePoint::min();
     bool omits_outputs = false;
     bool is_replaying = false;
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.

@@ -120,7 +120,9 @@ bool JobDriver::suspend_alone() {
 
 // An invitation would abort a member's last round, and so lose that step's trace entry.
 void JobDriver::end_suspended_attempt() {
-  if (state_.round() >= attempt_->narrowing_end_round) return schedule_recovery({});
+  const bool follows_narrowing = state_.round() < attempt_->narrowing_end_round ||
+                                 environment_.clock->get_time() < attempt_->narrowing_end_time;
+  if (!follows_narrowing) return schedule_recovery({});
   schedule_recovery(tuning_.silence_timeout + environment_.peer_health->get_extra_timeout());
   wait_for_round_ends();
 }
