@@ -25,6 +25,8 @@ constexpr std::size_t kNodesPerDriver = 12;
 constexpr std::size_t kMinLargeJobsPerDriver = 2;
 constexpr Duration kDriverChoiceTimeout = milliseconds(200);
 constexpr Duration kOrphanCheckTimeout = milliseconds(500);
+// A coordinator that has just started is about to be ready, and would choose a second driver.
+constexpr Duration kSubstitutionDelay = milliseconds(1000);
 constexpr std::size_t kMaxRefreshedJobCount = 2048;
 
 Record encode_assigned_record(stored::JobRecord fields, std::uint32_t generation,
@@ -151,7 +153,12 @@ bool Assignments::is_responsible_for_orphans() const {
 
 // The view can lag behind a node that has just started, so each suspect gets a ping of its own.
 void Assignments::reassign_orphaned_jobs() {
-  if (is_reassigning_ || !is_responsible_for_orphans()) return;
+  const bool is_responsible = is_responsible_for_orphans();
+  const TimePoint now = context_.environment.clock->get_time();
+  const bool substitutes = is_responsible && !membership_.is_coordinator();
+  substitution_time_ = substitutes ? std::min(substitution_time_, now) : TimePoint::max();
+  if (is_reassigning_ || !is_responsible) return;
+  if (substitutes && now - substitution_time_ < kSubstitutionDelay) return;
   std::vector<ProcessId> suspects;
   std::vector<NodeId> suspect_nodes;
   for (const auto& [driver, ids] : jobs_by_driver_) {

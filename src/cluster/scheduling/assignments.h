@@ -61,7 +61,7 @@ class Assignments {
 
   // True if this node is the coordinator or, while that is not ready, the first ready node.
   [[nodiscard]] bool is_responsible_for_orphans() const;
-  // Does nothing unless is_responsible_for_orphans().
+  // Does nothing unless is_responsible_for_orphans(), or in the first second of a substitution.
   void reassign_orphaned_jobs();
   // While this node cannot store records, asks a ready node which of its jobs have ended or have
   // another driver.
@@ -78,6 +78,8 @@ class Assignments {
   std::size_t byte_count_ = 0;
   MemoryReservation memory_ = context_.environment.memory_accountant.charge_bytes(0);
   std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
+  // Since when this node is responsible for orphans in place of the coordinator.
+  TimePoint substitution_time_ = TimePoint::max();
   bool is_reassigning_ = false;
   bool is_refreshing_ = false;
 };
