@@ -14,3 +14,7 @@ add_test(NAME simulation_600_nodes COMMAND simulate_cluster 2 --nodes 600)
 add_test(NAME simulation_1000_nodes COMMAND cluster_simulation_test --gtest_also_run_disabled_tests
                                             --gtest_filter=DISABLED_NodeCounts/*)
 set_tests_properties(simulation_1000_nodes PROPERTIES LABELS ci_faults COST 1000 TIMEOUT 2400)
+add_test(NAME simulation_wide_partial_cut
+         COMMAND cluster_simulation_test --gtest_also_run_disabled_tests
+                 --gtest_filter=WidePartialCutTest.*)
+set_tests_properties(simulation_wide_partial_cut PROPERTIES LABELS ci_faults COST 500 TIMEOUT 2400)

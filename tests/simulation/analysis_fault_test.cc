@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "jobs/job_record.h"
 #include "puzzle/formats/native_format.h"
 #include "tests/simulation/analysis_check.h"
 #include "tests/simulation/large_job.h"
@@ -73,6 +74,13 @@ class AnalysisFaultTest : public testing::TestWithParam<int> {
     return job_.wait_for_end(0);
   }
 
+  bool has_files() {
+    for (NodeId id = 0; id < node_count_; ++id) {
+      if (simulator_.get_disk(id).get_used_bytes() > 0) return true;
+    }
+    return false;
+  }
+
   Random random_{static_cast<std::uint64_t>(GetParam())};
   std::size_t node_count_ = random_.draw_element(std::array{3, 3, 5, 7});
   SolvedPuzzle puzzle_ = get_analyzed_puzzle();
@@ -98,6 +106,41 @@ TEST_P(AnalysisFaultTest, HashesTheGoalsOfManyDepthsOnce) {
   ASSERT_TRUE(ended.outcome) << ended.error;
   EXPECT_EQ(ended.outcome->result, puzzle_.result);
   EXPECT_EQ(ended.outcome->analysis, kAnalysis);
+}
+
+TEST_P(AnalysisFaultTest, DeletionEndsARunningAnalysisAndErasesItsFiles) {
+  const std::string id = job_.submit_job(0, {.analyze = true});
+  const std::uint64_t end_count = get_probe_counts()["engine.decide_removal"] + 1;
+  while (get_probe_counts()["engine.decide_removal"] < end_count) {
+    ASSERT_LT(simulator_.get_time(), 1h);
+    simulator_.run_for(5ms);
+  }
+  // The remaining removals then outlast the fault and the deletion.
+  simulator_.get_options().work_duration = {200ms, 400ms, 0, 400ms};
+  inject_fault(random_.draw_integer(0, node_count_ - 1));
+  ASSERT_FALSE(job_.wait_for_job(0, [](const Job&) { return true; }).has_ended());
+  ASSERT_TRUE(simulator_.run_until([&] { return has_files(); }, 60s));
+
+  // This node misses the deletion. It is the driver in some seeds.
+  const NodeId absent_id = random_.draw_integer(0, node_count_ - 1);
+  const NodeId client_id = (absent_id + 1) % node_count_;
+  random_.draw_boolean(0.5) ? simulator_.pause_node(absent_id) : simulator_.crash_node(absent_id);
+  std::optional<ServiceResult<Deletion>> deletion;
+  job_.cluster.get_service(client_id).delete_jobs({id}, SIZE_MAX,
+                                                  [&](const auto& result) { deletion = result; });
+  ASSERT_TRUE(simulator_.run_until([&] { return deletion.has_value(); }, 60s));
+  EXPECT_THAT(std::get<Deletion>(deletion.value()).is_deleted, testing::ElementsAre(true));
+  simulator_.resume_node(absent_id);
+  simulator_.start_node(absent_id);
+  simulator_.run_for(2min);
+  EXPECT_FALSE(has_files());
+  for (NodeId node_id = 0; node_id < node_count_; ++node_id) {
+    SCOPED_TRACE(testing::Message() << "node_id=" << node_id);
+    EXPECT_EQ(job_.cluster.get_service(node_id).get_metrics().running_search_count, 0);
+    EXPECT_EQ(
+        job_.cluster.stores[node_id].read_record(parse_job_id(id).value()).value().version.state,
+        RecordState::kDeleted);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AnalysisFaultTest, testing::Range(0, 8));

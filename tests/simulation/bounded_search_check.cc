@@ -41,6 +41,11 @@ std::string compare_bounded_outcome(const Job& job, const SolvedPuzzle& puzzle) 
 
 }  // namespace
 
+std::uint64_t count_unsolved_limits() {
+  auto counts = get_probe_counts();
+  return counts["engine.refute_move_limit"] + counts["engine.abandon_move_limit"];
+}
+
 std::string find_wrong_solution_bound(const SolvedPuzzle& puzzle, const SearchProgress& progress) {
   const std::optional<std::uint64_t> optimum = puzzle.result.optimal_moves;
   if (optimum && progress.lower_bound > optimum)
@@ -68,11 +73,7 @@ RepresentationCheck check_bounded_search(const SolvedPuzzle& puzzle, std::uint64
   if (options.solution_only && random.draw_boolean(0.75)) options.method = SearchMethod::kBounded;
   if (random.draw_boolean(0.3)) options.max_positions = puzzle.result.reachable_positions;
 
-  const auto count_searches = [] {
-    auto counts = get_probe_counts();
-    return counts["engine.refute_move_limit"] + counts["engine.abandon_move_limit"];
-  };
-  const std::uint64_t earlier_search_count = count_searches();
+  const std::uint64_t earlier_search_count = count_unsolved_limits();
   const std::uint64_t rejection_count = get_probe_counts()["engine.rejected_step"];
   LargeJob job(scenario, puzzle);
   job.submit_job(0, options);
@@ -86,7 +87,7 @@ RepresentationCheck check_bounded_search(const SolvedPuzzle& puzzle, std::uint64
   if (get_probe_counts()["engine.rejected_step"] != rejection_count)
     return {"", "a replay has not reproduced the digests"};
   // Two exhaustive searches can surround the last bounded one, and the goal distances follow.
-  const std::uint64_t search_count = count_searches() - earlier_search_count + 4;
+  const std::uint64_t search_count = count_unsolved_limits() - earlier_search_count + 4;
   const SearchStatistics& statistics = last_job.outcome->statistics;
   if (statistics.positions_expanded >
       search_count * (statistics.recoveries + 1) * puzzle.result.reachable_positions)

@@ -9,6 +9,9 @@
 
 namespace neroli::simulation {
 
+// Returns how often a search of this process has refuted or abandoned a move limit.
+std::uint64_t count_unsolved_limits();
+
 // Returns the violation if `progress` rules out the optimum, or has a solution that does not
 // replay. Otherwise returns an empty string.
 std::string find_wrong_solution_bound(const SolvedPuzzle& puzzle, const SearchProgress& progress);

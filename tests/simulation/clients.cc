@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "jobs/tombstone.h"
+#include "tests/simulation/bounded_search_check.h"
 #include "tests/simulation/deletion_check.h"
 
 namespace neroli::simulation {
@@ -138,9 +139,10 @@ std::size_t Clients::create_job() {
   spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
                submission.name, id, puzzle.result.reachable_positions,
                puzzle.result.depth_histogram.size(), submission.options.find_hardest_start);
-  cluster_.has_bounded_searches = scenario_.has_bounded_searches;
-  if (submission.options.find_hardest_start && puzzle.hardest_start)
-    cluster_.second_search_job_ids.insert(id);
+  SearchBudget& budget = cluster_.search_budgets[id];
+  budget.has_second_search = submission.options.find_hardest_start && puzzle.hardest_start;
+  if (scenario_.has_bounded_searches && puzzle.result.solvable.has_value())
+    budget.earlier_limit_count = count_unsolved_limits();
   jobs_.push_back({&puzzle, std::move(submission), id, cluster_.simulator.get_time()});
   return index;
 }

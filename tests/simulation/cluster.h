@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,6 +19,13 @@
 #include "tests/simulation/suspendable_executor.h"
 
 namespace neroli::simulation {
+
+// What a job's creation decides about the number of its searches.
+struct SearchBudget {
+  bool has_second_search = false;  // For the hardest start.
+  // count_unsolved_limits() at the creation, if the job can run a bounded search.
+  std::optional<std::uint64_t> earlier_limit_count;
+};
 
 // The production job service and engine on every node of a simulator.
 class Cluster {
@@ -44,8 +52,7 @@ class Cluster {
   }
 
   std::string violation;
-  std::set<std::string> second_search_job_ids;
-  bool has_bounded_searches = false;
+  std::map<std::string, SearchBudget> search_budgets;  // By job ID.
   // The nodes that have lost records and are not known to have caught up.
   std::set<NodeId> stale_nodes;
   std::map<NodeId, Duration> record_loss_times;  // The last one of each node.

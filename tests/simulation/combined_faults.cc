@@ -6,11 +6,14 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <optional>
+#include <set>
 #include <stdexcept>
 #include <utility>
 #include <vector>
 
 #include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/resize_operator.h"
 #include "tests/simulation/routed_run_loss.h"
 #include "tests/simulation/search_kind.h"
 #include "tests/simulation/stop_check.h"
@@ -86,7 +89,28 @@ std::string find_wrong_progress(const SolvedPuzzle& solved, const SearchProgress
 
 class CombinedFaults {
  public:
-  CombinedFaults(LargeJob& job, Random& random) : cluster_(job.cluster), random_(random) {}
+  CombinedFaults(LargeJob& job, Random& random) : cluster_(job.cluster), random_(random) {
+    for (NodeId id = 0; id < machine_count_; ++id) {
+      if (!simulator_.is_running(id)) spare_ids_.insert(id);
+    }
+  }
+
+  // Adds the spare nodes, and removes some others. Nodes 0 and 1 stay, because clients use them.
+  void start_resize() {
+    std::vector<NodeId> target_ids;
+    for (NodeId id = 0; id < cluster_.get_node_count(); ++id) {
+      if (id < 2 || spare_ids_.contains(id) || random_.draw_boolean(0.5)) target_ids.push_back(id);
+    }
+    has_overlapping_stops_ |= !stop_deadlines_.empty();  // The leaving nodes stop too.
+    spdlog::info("RESIZE: target_ids={}", target_ids);
+    resize_.emplace(simulator_, first_configuration_, std::move(target_ids));
+    resize_->set_step_hook([this](const Configuration& configuration) {
+      std::erase_if(spare_ids_, [&](NodeId id) { return configuration.contains(id); });
+      return true;
+    });
+  }
+
+  [[nodiscard]] bool is_resizing() const { return resize_ && !resize_->is_finished(); }
 
   // Returns a few events after one of three drawn probes, or at a timeout.
   void wait_for_trigger() {
@@ -159,7 +183,9 @@ class CombinedFaults {
     }
     simulator_.schedule_action(duration, [this] {
       simulator_.get_network().heal_links();
-      for (NodeId id = 0; id < machine_count_; ++id) simulator_.start_node(id);
+      for (NodeId id = 0; id < machine_count_; ++id) {
+        if (!spare_ids_.contains(id)) simulator_.start_node(id);
+      }
     });
   }
 
@@ -167,7 +193,12 @@ class CombinedFaults {
   void wait_for_stops() {
     const auto is_late = [&](const auto& entry) { return simulator_.get_time() > entry.second; };
     simulator_.run_until(
-        [&] { return stop_deadlines_.empty() || std::ranges::any_of(stop_deadlines_, is_late); },
+        [&] {
+          // Such a node exits without completing its stop.
+          std::erase_if(stop_deadlines_,
+                        [&](const auto& entry) { return is_removed(entry.first); });
+          return stop_deadlines_.empty() || std::ranges::any_of(stop_deadlines_, is_late);
+        },
         1h);
     if (!stop_deadlines_.empty())
       throw std::runtime_error(
@@ -178,6 +209,11 @@ class CombinedFaults {
 
  private:
   NodeId draw_node_id() { return random_.draw_integer(0, machine_count_ - 1); }
+
+  [[nodiscard]] bool is_removed(NodeId node_id) const {
+    return resize_ && node_id < cluster_.get_node_count() &&
+           !resize_->get_configuration()->contains(node_id);
+  }
 
   // Half of the time, a machine crashes before the step that lacks the run can end.
   void divert_next_run() {
@@ -217,10 +253,9 @@ class CombinedFaults {
   }
 
   void stop_machine(NodeId node_id) {
-    // A handover can have thousands of tiny tasks, each as long as a large one.
-    constexpr Duration kMaxStopTime = 10min;
+    constexpr Duration kMaxStopTime = 65s;  // A pause can delay the timeout of 60 s.
     if (!stop_deadlines_.emplace(node_id, simulator_.get_time() + kMaxStopTime).second) return;
-    has_overlapping_stops_ |= stop_deadlines_.size() > 1;
+    has_overlapping_stops_ |= stop_deadlines_.size() > 1 || is_resizing();
     cluster_.hand_over_searches(node_id, [this, node_id, is_wiped = random_.draw_boolean(0.4)] {
       simulator_.schedule_action({}, [this, node_id, is_wiped] {
         stop_deadlines_.erase(node_id);
@@ -234,6 +269,9 @@ class CombinedFaults {
   Random& random_;
   Simulator& simulator_ = cluster_.simulator;
   std::size_t machine_count_ = simulator_.get_node_count();
+  ConfigurationPointer first_configuration_ = simulator_.get_environment(0).configuration;
+  std::set<NodeId> spare_ids_;  // No configuration has listed them yet, so they stay stopped.
+  std::optional<ResizeOperator> resize_;
   std::map<NodeId, Duration> stop_deadlines_;
   bool has_overlapping_stops_ = false;
   int vanished_run_count_ = 0;
@@ -275,13 +313,18 @@ CombinedRun draw_combined_run(std::uint64_t seed, const AimedPuzzle& aimed, Rand
 
 void inject_faults(const CombinedRun& run, Random& random, Cluster& cluster,
                    CombinedFaults& faults) {
-  for (std::uint64_t count = run.is_dense ? 100 : random.draw_integer(2, 20); count > 0; --count) {
+  const std::uint64_t fault_count = run.is_dense ? 100 : random.draw_integer(2, 20);
+  for (std::uint64_t index = 0; index < fault_count; ++index) {
+    if (index == 1 && run.scenario.options.spare_node_count > 0) faults.start_resize();
+    if (faults.is_resizing()) record_probe("fault.during_resize");
     faults.inject_fault(random.draw_element(run.faults));
     faults.wait_for_trigger();
     if (run.is_dense && random.draw_boolean(0.8)) faults.wait_for_stops();
   }
   if (run.is_dense) cluster.simulator.get_options().work_duration = {1ms, 10ms, 0, 10ms};
   faults.wait_for_stops();
+  if (!cluster.simulator.run_until([&] { return !faults.is_resizing(); }, 10min))
+    throw std::runtime_error("the resize has not finished");
   cluster.simulator.run_until([&] { return cluster.is_responsive(0); }, 1min);
 }
 
@@ -302,17 +345,14 @@ std::uint64_t draw_first_fault_depth(const PuzzleResult& result, Random& random)
              : random.draw_integer(0, result.depth_histogram.size() / 2);
 }
 
-}  // namespace
-
-RepresentationCheck check_combined_faults(std::uint64_t seed) {
-  const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
+RepresentationCheck check_combined_run(const CombinedRun& run, const AimedPuzzle& aimed,
+                                       Random& random) {
   const PuzzleResult& result = aimed.solved.result;
-  Random random(seed * 3);
-  const CombinedRun run = draw_combined_run(seed, aimed, random);
   auto earlier_counts = get_probe_counts();
-  const auto has_reached = [&](const std::string& probe) {
-    return get_probe_counts()[probe] > earlier_counts[probe];
+  const auto count_probes = [&](const std::string& probe) {
+    return get_probe_counts()[probe] - earlier_counts[probe];
   };
+  const auto has_reached = [&](const std::string& probe) { return count_probes(probe) > 0; };
   try {
     LargeJob job(run.scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     CombinedFaults faults(job, random);
@@ -339,11 +379,11 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
       difference += compare_aimed_outcome(*ended.outcome, aimed, options);
       if (!run.is_graceful) continue;
       difference += find_repeated_expansions(ended.outcome->statistics, result, options);
-      // The slow tasks of a dense run can outlast an invitation, or the wait for a commit.
-      if (ended.outcome->statistics.recoveries > 0 && is_distributed && !run.is_dense &&
-          jobs.size() == 1 && !faults.has_overlapping_stops() &&
-          !has_reached("engine.abandon_small_search") && !has_reached("engine.handover_timeout"))
-        difference += "a stop or a straggler has counted as a recovery";
+      if (is_distributed && jobs.size() == 1 && !faults.has_overlapping_stops() &&
+          !has_reached("engine.abandon_small_search")) {
+        difference += find_repeated_stop_work(ended.outcome->statistics, result, options,
+                                              count_probes("engine.handover_timeout"));
+      }
     }
     if (!run.loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
     if (has_reached("engine.stalled_attempt")) difference += "an attempt has stalled";
@@ -351,6 +391,24 @@ RepresentationCheck check_combined_faults(std::uint64_t seed) {
   } catch (const std::runtime_error& error) {
     return {error.what(), ""};
   }
+}
+
+}  // namespace
+
+RepresentationCheck check_combined_faults(std::uint64_t seed) {
+  const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
+  Random random(seed * 3);
+  return check_combined_run(draw_combined_run(seed, aimed, random), aimed, random);
+}
+
+RepresentationCheck check_resize_with_faults(std::uint64_t seed) {
+  const AimedPuzzle& aimed = get_search_kind_puzzle(seed);
+  Random random((seed * 3) + 1);
+  CombinedRun run = draw_combined_run(seed, aimed, random);
+  SimulatorOptions& options = run.scenario.options;
+  options.spare_node_count = random.draw_integer(1, 3);
+  options.node_count += options.spare_node_count;
+  return check_combined_run(run, aimed, random);
 }
 
 }  // namespace neroli::simulation

@@ -11,6 +11,7 @@
 #include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
 #include "tests/simulation/routed_run_loss.h"
+#include "tests/simulation/search_kind.h"
 
 namespace neroli::simulation {
 namespace {
@@ -33,21 +34,19 @@ bool has_correct_depths(RunningJob& job, NodeId node_id, std::size_t depth) {
          histogram.end();
 }
 
-TEST(CombinedFaultsTest, SearchesEqualTheReference) {
-  constexpr std::uint64_t kMinSeedCount = 48;
-  constexpr std::uint64_t kMaxSeedCount = 1000;
-  // One seed must reach all probes of an element.
-  std::vector<std::vector<std::string>> missing_combinations{
-      {"engine.continue_step", "engine.compact_candidates", "engine.direct_frame"},
-      {"engine.replay_continuation", "engine.collect_later_batch"},
-      {"engine.evacuate_entry", "engine.spill"},
-      {"engine.retire_member", "engine.interrupt_step", "engine.recovery"},
-      {"engine.reuse_cached_tasks", "engine.continue_step"},
-      {"engine.digest_mismatch", "engine.replay_step"}};
-  for (std::uint64_t seed = 1;
-       seed <= (missing_combinations.empty() ? kMinSeedCount : kMaxSeedCount); ++seed) {
+using ProbeCombinations = std::vector<std::vector<std::string>>;
+
+// Runs `min_seed_count` seeds of `kind`, or of any kind without one. It goes on until, for each
+// element of `missing_combinations`, one seed has reached all its probes.
+void check_seeds(RepresentationCheck (*run_check)(std::uint64_t), std::optional<SearchKind> kind,
+                 std::uint64_t min_seed_count, ProbeCombinations missing_combinations) {
+  constexpr std::uint64_t kMaxSeed = 1000;
+  for (std::uint64_t seed = 1, seed_count = 0;
+       seed <= kMaxSeed && (seed_count < min_seed_count || !missing_combinations.empty()); ++seed) {
+    if (kind && get_search_kind(seed) != kind) continue;
+    ++seed_count;
     auto earlier_counts = get_probe_counts();
-    const RepresentationCheck check = check_combined_faults(seed);
+    const RepresentationCheck check = run_check(seed);
     EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
     auto counts = get_probe_counts();
     std::erase_if(missing_combinations, [&](const std::vector<std::string>& names) {
@@ -55,8 +54,42 @@ TEST(CombinedFaultsTest, SearchesEqualTheReference) {
           names, [&](const std::string& name) { return counts[name] > earlier_counts[name]; });
     });
   }
-  EXPECT_EQ(missing_combinations, decltype(missing_combinations)());
+  EXPECT_EQ(missing_combinations, ProbeCombinations());
 }
+
+TEST(CombinedFaultsTest, SearchesEqualTheReference) {
+  check_seeds(check_combined_faults, std::nullopt, /*min_seed_count=*/48,
+              {{"engine.continue_step", "engine.compact_candidates", "engine.direct_frame"},
+               {"engine.replay_continuation", "engine.collect_later_batch"},
+               {"engine.evacuate_entry", "engine.spill"},
+               {"engine.retire_member", "engine.interrupt_step", "engine.recovery"},
+               {"engine.reuse_cached_tasks", "engine.continue_step"},
+               {"engine.digest_mismatch", "engine.replay_step"}});
+}
+
+TEST(CombinedFaultsTest, BoundedSearchesEqualTheReference) {
+  check_seeds(check_combined_faults, SearchKind::kBounded, /*min_seed_count=*/16,
+              {{"engine.refute_move_limit", "engine.recovery", "engine.replay_step"}});
+}
+
+TEST(CombinedFaultsTest, LabelsAndWeightedPositionsEqualTheReference) {
+  for (const SearchKind kind : {SearchKind::kLabels, SearchKind::kWeighted}) {
+    check_seeds(
+        check_combined_faults, kind, /*min_seed_count=*/16,
+        {{"engine.recovery", "engine.replay_step"}, {"engine.continue_step", "engine.spill"}});
+  }
+}
+
+// The parameter is the SearchKind.
+class ResizeWithFaultsTest : public testing::TestWithParam<int> {};
+
+TEST_P(ResizeWithFaultsTest, SearchesEqualTheReference) {
+  check_seeds(check_resize_with_faults, static_cast<SearchKind>(GetParam()), /*min_seed_count=*/8,
+              {{"fault.during_resize", "engine.recovery", "engine.replay_step"}});
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ResizeWithFaultsTest,
+                         testing::Range(0, static_cast<int>(SearchKind::kWeighted) + 1));
 
 // The machine crashes before the digests of the step that lacks the run are compared. Its ranges
 // are then replayed, and replayed candidates have other digests. Node 0 is the driver.

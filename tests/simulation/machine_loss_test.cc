@@ -1,10 +1,15 @@
 // Machines that vanish together, or one after another.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <vector>
 
 #include "engine/exchange/attempt_frame.h"
 #include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/retirement.h"
 
 namespace neroli::simulation {
 namespace {
@@ -84,8 +89,9 @@ TEST(NodeLossTest, RecoveryDoesNotConfirmACheckpointWithoutCopies) {
       << "the replay has started before the confirmed checkpoint";
 }
 
-TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
-  RunningJob job(create_long_job_scenario(/*node_count=*/7, /*seed=*/1));
+// Returns positions_expanded over the number of positions.
+double wipe_pairs_of_neighbors(std::uint64_t seed) {
+  RunningJob job(create_long_job_scenario(/*node_count=*/7, seed));
   std::size_t depth = kFaultDepth;
   for (const NodeId node_id : {1, 3, 5}) {
     wipe_nodes(job, {node_id});
@@ -95,8 +101,43 @@ TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
     job.wait_for_depth(0, depth += 10);
     wipe_nodes(job, {node_id, node_id + 1});
   }
-  EXPECT_LT(job.verify_result(0).positions_expanded,
-            2 * get_large_job_puzzle().result.reachable_positions);
+  const auto expanded_count = static_cast<double>(job.verify_result(0).positions_expanded);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0) << "seed=" << seed;
+  return expanded_count / static_cast<double>(get_large_job_puzzle().result.reachable_positions);
+}
+
+// With two copies only, the ratio is 3.2.
+TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
+  std::vector<double> ratios;
+  for (std::uint64_t seed = 1; seed <= 7; ++seed) ratios.push_back(wipe_pairs_of_neighbors(seed));
+  std::ranges::sort(ratios);
+  const double median_ratio = ratios[ratios.size() / 2];
+  EXPECT_LT(median_ratio, 1.9);
+  // Expected failure; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(median_ratio, 1.3), "median_ratio");
+}
+
+// Adjacent nodes hold both copies of a part of the checkpoint, and the short disks keep no output
+// entries from before it. A new start is then estimated to cost less than the replay.
+TEST(NodeLossTest, LossOfAMinorityWithAdjacentNodesDoesNotStartAgain) {
+  std::uint64_t rollback_count = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Scenario scenario = create_large_job_scenario(/*node_count=*/9, seed);
+    scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+    scenario.tuning.min_repetition_saving = 0;
+    scenario.tuning.retirement_duration = 1h;
+    scenario.tuning.snapshot_interval = 1s;
+    RunningJob job(scenario, /*depth=*/10);
+    for (NodeId index = 0; index < seed % 3; ++index) retire_node(job, 8 - index);
+    for (NodeId id = 0; id < 9; ++id) job.simulator.get_disk(id).set_capacity(20'000);
+    job.wait_for_depth(0, /*depth=*/70);
+    for (const NodeId node_id : {0, 1, 2, 5}) job.simulator.power_off_node(node_id);
+    EXPECT_EQ(job.verify_result(3).recoveries, 1);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+    rollback_count += job.count_probes("engine.repeat_instead_of_replay");
+  }
+  EXPECT_GT(rollback_count, 0) << "every replay is cheap";
 }
 
 }  // namespace

@@ -90,6 +90,7 @@ int run_program(int argument_count, char** arguments) {
         std::tuple("--aimed", &check_aimed_faults, "matrices with faults near cuts and seeds"),
         std::tuple("--stops", &check_planned_stops, "searches whose machines get SIGTERM"),
         std::tuple("--combined", &check_combined_faults, "searches under overlapping faults"),
+        std::tuple("--resized", &check_resize_with_faults, "the same searches during a resize"),
         std::tuple("--yards", &check_random_yards, "weighted positions"),
         std::tuple("--bounded", &check_random_bounded_search, "bounded searches"),
         std::tuple("--rules", &check_random_rules, "thin walls, stops and groups"),

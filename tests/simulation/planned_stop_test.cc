@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/stop_check.h"
 
 namespace neroli::simulation {
 namespace {
@@ -54,6 +55,18 @@ Scenario create_narrowing_scenario() {
   return scenario;
 }
 
+// Returns the depth at which an undisturbed search returns to one node.
+std::size_t find_narrowing_depth(const Scenario& scenario) {
+  RunningJob job(scenario, 0);
+  const auto wait_for_width = [&](bool is_distributed) {
+    return job.wait_for_job(0, [=](const Job& running) {
+      return running.progress && (running.progress->node_count > 1) == is_distributed;
+    });
+  };
+  wait_for_width(true);
+  return wait_for_width(false).progress.value().depth_histogram.size();
+}
+
 // A resize and a signal each request a stop. The delays put the second one before the first poll,
 // during a poll, and after the release.
 TEST(PlannedStopTest, EachOfTwoRequestsCompletesOnce) {
@@ -72,16 +85,7 @@ TEST(PlannedStopTest, EachOfTwoRequestsCompletesOnce) {
 }
 
 TEST(PlannedStopTest, SuspensionOfASearchThatNarrowsToOneNodeRepeatsNoLookahead) {
-  const auto wait_for_width = [](LargeJob& job, bool is_distributed) {
-    return job.wait_for_job(0, [=](const Job& running) {
-      return running.progress && (running.progress->node_count > 1) == is_distributed;
-    });
-  };
-  RunningJob undisturbed_job(create_narrowing_scenario(), 0);
-  wait_for_width(undisturbed_job, true);
-  const std::size_t narrow_depth =
-      wait_for_width(undisturbed_job, false).progress.value().depth_histogram.size();
-
+  const std::size_t narrow_depth = find_narrowing_depth(create_narrowing_scenario());
   std::uint64_t suspension_count = 0;
   for (Duration delay{}; delay < 1500ms; delay += 100ms) {
     SCOPED_TRACE(testing::Message() << "delay_milliseconds=" << delay / 1ms);
@@ -94,6 +98,48 @@ TEST(PlannedStopTest, SuspensionOfASearchThatNarrowsToOneNodeRepeatsNoLookahead)
     suspension_count += job.count_probes("engine.suspend_alone");
   }
   EXPECT_GT(suspension_count, 0);
+}
+
+// Node 1 gets its last markers late, so the driver's next invitation would abort its round, and
+// lose that step's trace entry.
+TEST(PlannedStopTest, HandoverWaitsForTheLastRoundOfMembersThatANarrowingLeavesOut) {
+  Scenario scenario = create_narrowing_scenario();
+  scenario.tuning.positions_per_thread = 400;  // It narrows before the goal.
+  scenario.tuning.max_trace_interval = 1;
+  scenario.tuning.min_hedge_timeout = 1s;
+  const std::size_t narrow_depth = find_narrowing_depth(scenario);
+  ASSERT_LT(narrow_depth, get_large_job_puzzle().result.optimal_moves);
+  std::uint64_t wait_count = 0;
+  for (Duration delay{}; delay < 600ms; delay += 100ms) {
+    SCOPED_TRACE(testing::Message() << "delay_milliseconds=" << delay / 1ms);
+    RunningJob job(scenario, narrow_depth - 3);
+    job.network.set_message_hook([](const Message& message) {
+      const bool is_late =
+          message.channel == Channel::kSearchData && message.sender == 2 && message.receiver == 1;
+      return MessageAction{.extra_delay = is_late ? 300ms : 0ms};
+    });
+    job.simulator.run_for(delay);
+    terminate_nodes(job, {2});
+    job.network.set_message_hook(nullptr);
+    expect_no_repeated_work(job, 0);
+    wait_count += job.count_probes("engine.wait_for_round_end");
+  }
+  EXPECT_GT(wait_count, 0);
+}
+
+// Expected failure; see docs/known-issues.md.
+TEST(PlannedStopTest, TaskThatOutlastsTheHandoverTimeoutCountsNoRecovery) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  job.simulator.slow_down_compute(1, 400);
+  job.simulator.run_for(1s);
+  terminate_nodes(job, {2});
+  job.simulator.slow_down_compute(1, 1);
+  const SearchStatistics statistics = job.verify_result(0);
+  const std::uint64_t timeout_count = job.count_probes("engine.handover_timeout");
+  EXPECT_GT(timeout_count, 0);
+  EXPECT_EQ(find_repeated_stop_work(statistics, get_large_job_puzzle().result, {}, timeout_count),
+            "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(statistics.recoveries, 0), "recoveries");
 }
 
 TEST(PlannedStopTest, MatricesPassOverANodeThatCannotHoldThem) {

@@ -25,8 +25,8 @@ BUGS = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
 # Most bugs fail within one chunk. The seeds of a rarer one run in parallel, so that it is not last.
 SEED_CHUNK_SIZE = 100
 MAX_PROCESSES_PER_BUG = 8
-# Some bugs keep a search from ending, and its simulated timeout then takes many minutes. A process
-# that reaches this limit is killed, and so fails. Without a bug, each needs under a third of it.
+# A process that reaches this limit is killed, which detects nothing. Without a bug, each needs
+# under a third of it.
 MAX_PROCESS_CPU_SECONDS = 180
 
 
@@ -45,13 +45,18 @@ def compile_bug(bug: dict, directory: Path) -> list[Path]:
     """Copies the bug's files to `directory`, plants it there and returns the object files."""
     path = REPOSITORY_ROOT / bug["file"]
     text = path.read_text() if path.exists() else ""
-    if text.count(bug["original"]) != 1:
-        raise UndetectedBugError(f"the original text does not occur exactly once in {bug['file']}")
+    replacements = {bug["original"]: bug["replacement"]}
+    if "removed_check" in bug:
+        replacements[bug["removed_check"]] = "CHECK(true"
+    for original, replacement in replacements.items():
+        if text.count(original) != 1:
+            raise UndetectedBugError(f"{original!r} does not occur exactly once in {bug['file']}")
+        text = text.replace(original, replacement)
     sources = bug.get("sources", [bug["file"]])
     for name in {bug["file"], *sources}:
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copyfile(REPOSITORY_ROOT / name, directory / name)
-    (directory / bug["file"]).write_text(text.replace(bug["original"], bug["replacement"]))
+    (directory / bug["file"]).write_text(text)
     return [compile_copy(source, directory) for source in sources]
 
 
@@ -78,8 +83,9 @@ def link_program(program: Path, object_paths: list[Path]) -> None:
 
 
 def detect_by_test(program: Path, test_name: str) -> str:
-    command = [program, f"--gtest_filter={test_name}"]
-    if subprocess.run(command, capture_output=True, check=False).returncode == 0:
+    command = [program, f"--gtest_filter={test_name}", "--gtest_fail_fast"]
+    status = subprocess.run(command, capture_output=True, check=False).returncode
+    if status == 0:
         raise UndetectedBugError(f"{test_name} passes")
     return f"{test_name} fails"
 

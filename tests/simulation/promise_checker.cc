@@ -57,6 +57,20 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
                       "result: {} is complete beyond max_positions", job.submission.name);
 }
 
+// Returns the most searches, of at most all positions each, that one attempt of a job can have run.
+// The limits of concurrent bounded jobs count too, because a probe names no job.
+std::uint64_t count_max_searches(const SearchBudget& budget, const PuzzleResult& result,
+                                 const SearchStatistics& statistics) {
+  const std::uint64_t exhaustive_count = budget.has_second_search ? 2 : 1;
+  if (!budget.earlier_limit_count) return exhaustive_count;
+  const std::uint64_t limit_count = count_unsolved_limits() - *budget.earlier_limit_count;
+  // The last limit has found the solution, or has pruned no position of an unsolvable puzzle.
+  const bool has_last_limit = statistics.method == SearchMethod::kBounded || !*result.solvable;
+  // An exhaustive search can have ended early for the bounded ones.
+  const bool has_early_end = has_last_limit || limit_count > 0;
+  return exhaustive_count + limit_count + (has_last_limit ? 1 : 0) + (has_early_end ? 1 : 0);
+}
+
 // Promise 5. Each attempt expands a position at most once per search.
 void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& job,
                       const Job& reply) {
@@ -67,21 +81,13 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   const std::uint64_t minimum = job.submission.options.solution_only ? 0 : whole_count;
   // A reused result has the counters of its source, which can have had a second search.
   const std::string& source_id = reply.reused_job_id.empty() ? job.id : reply.reused_job_id;
-  const std::uint64_t maximum = job.puzzle->result.reachable_positions *
-                                (cluster.second_search_job_ids.contains(source_id) ? 2 : 1) *
-                                (statistics.recoveries + 1) *
-                                // An abandoned bounded search costs less than the exhaustive one.
-                                (cluster.has_bounded_searches ? 2 : 1);
-  // check_random_bounded_search counts the limits of a single job.
-  // A bounded search never proves "unsolvable", so an exhaustive one can have followed it.
-  const bool is_bounded = statistics.method == SearchMethod::kBounded ||
-                          (cluster.has_bounded_searches && job.puzzle->result.solvable == false) ||
-                          job.submission.options.method == SearchMethod::kBounded;
-  cluster.expect_true(statistics.positions_expanded >= minimum &&
-                          (is_bounded || statistics.positions_expanded <= maximum),
-                      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
-                      job.submission.name, statistics.positions_expanded, minimum,
-                      statistics.recoveries);
+  const std::uint64_t maximum =
+      job.puzzle->result.reachable_positions * (statistics.recoveries + 1) *
+      count_max_searches(cluster.search_budgets.at(source_id), job.puzzle->result, statistics);
+  cluster.expect_true(
+      statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
+      "expansions: {} has positions_expanded={} outside [{}, {}] with recoveries={}",
+      job.submission.name, statistics.positions_expanded, minimum, maximum, statistics.recoveries);
   cluster.expect_true(!is_fault_free || statistics.recoveries == 0,
                       "expansions: {} has recoveries={} without a fault", job.submission.name,
                       statistics.recoveries);

@@ -124,7 +124,7 @@ TEST(ResizedSearchTest, SearchSurvivesTheLossOfANodeInAnyPhase) {
     ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 60s));
     job.simulator.run_for(100ms);
     const NodeId reader_id = ids.front() != lost_id ? ids.front() : ids.back();
-    job.verify_result(reader_id);
+    EXPECT_LE(job.verify_result(reader_id).recoveries, 2);
     if (!has_fault) verify_result_without_recovery(job, reader_id);
   }
 }

@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/retirement.h"
 
 namespace neroli::simulation {
 namespace {
@@ -79,24 +84,52 @@ TEST_P(SealedLookaheadTest, EndsWithItsPhase) {
   EXPECT_EQ(job.wait_for_end(0).outcome.value().result, expected_result);
 }
 
-// A member that joins has no input map, so it does not know the sources of its bands.
+// Delays each join, so that its receiver has runs when it first plans a lookahead. The runs of the
+// members with odd IDs come later still.
+MessageHook delay_joins() {
+  return [join_rounds = std::map<NodeId, std::uint64_t>()](const Message& message) mutable {
+    std::string_view payload = message.payload;
+    if (message.channel != Channel::kSearchData ||
+        take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame)
+      return MessageAction{};
+    const auto frame = take_trailer<FrameTrailer>(payload);
+    if (frame.kind == FrameKind::kJoin) {
+      join_rounds[message.receiver] = parse_engine_message<wire::Join>(payload).state().round();
+      return MessageAction{.extra_delay = 400ms};
+    }
+    const auto join_round = join_rounds.find(message.receiver);
+    const bool is_late = has_routed_runs(frame.kind) && join_round != join_rounds.end() &&
+                         frame.round == join_round->second && message.sender % 2 == 1;
+    return MessageAction{.extra_delay = is_late ? 1s : 0s};
+  };
+}
+
+// A member that joins has no input map, so it does not know the sources of its bands. Only one that
+// returns has the tables for a lookahead, which would miss runs in about a quarter of the seeds.
 TEST(JoiningMemberTest, RunsNoSealedLookahead) {
-  Scenario scenario = create_large_job_scenario(9, 1);
-  scenario.options.work_duration = {10us, 20ms, 0.2, 200ms};
-  scenario.tuning.slot_cost = 0;
-  scenario.tuning.conversion_depth = 2;
-  scenario.tuning.has_small_bands = true;
-  scenario.tuning.min_lookahead_key_count = 1;
-  RunningJob job(scenario, kEarlyConversionDepth);
-  for (NodeId node_id = 5; node_id < 9; ++node_id) job.simulator.crash_node(node_id);
-  for (NodeId node_id = 5; node_id < 9; ++node_id) {
-    job.wait_for_depth(0, std::size_t{8} * (node_id - 2));
-    job.simulator.start_node(node_id);
+  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Scenario scenario = create_large_job_scenario(4, seed);
+    scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+    scenario.tuning.slot_cost = 0;
+    scenario.tuning.conversion_depth = 2;
+    scenario.tuning.has_small_bands = true;
+    scenario.tuning.min_lookahead_key_count = 1;
+    scenario.tuning.min_hedge_timeout = 2s;
+    scenario.tuning.move_repayment_percent = 0;
+    scenario.tuning.retirement_duration = 300ms;
+    RunningJob job(scenario, /*depth=*/12);
+    retire_node(job, 1);
+    job.network.set_message_hook(delay_joins());
+    const std::uint64_t addition_count = job.count_probes("engine.add_members");
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] { return job.count_probes("engine.add_members") > addition_count; }, 30s));
+    job.simulator.run_for(3s);
+    if (seed == 1) job.verify_result(0);
+    ASSERT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+    ASSERT_EQ(job.count_probes("engine.recovery"), 0);
+    ASSERT_GT(job.count_probes(kLookaheadProbe), 0);
   }
-  job.verify_result(0);
-  EXPECT_GT(job.count_probes("engine.add_members"), 0);
-  EXPECT_GT(job.count_probes(kLookaheadProbe), 0);
-  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SealedLookaheadTest, ::testing::Values(4, 7, 9));

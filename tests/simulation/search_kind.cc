@@ -7,22 +7,14 @@
 namespace neroli::simulation {
 namespace {
 
-enum class SearchKind : std::uint8_t {
-  kPositions,
-  kConversion,
-  kMatrices,
-  kBounded,
-  kLabels,
-  kWeighted
-};
 constexpr std::uint64_t kSearchKindCount = 6;
 constexpr std::uint64_t kSeedsPerPuzzle = 16;
+
+}  // namespace
 
 SearchKind get_search_kind(std::uint64_t seed) {
   return static_cast<SearchKind>(seed / kSeedsPerPuzzle % kSearchKindCount);
 }
-
-}  // namespace
 
 const AimedPuzzle& get_search_kind_puzzle(std::uint64_t seed) {
   const SearchKind kind = get_search_kind(seed);

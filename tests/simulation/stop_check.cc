@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <stdexcept>
 
@@ -80,15 +81,31 @@ class StopSequence {
   Simulator& simulator_ = job_.cluster.simulator;
 };
 
+bool is_plain_enumeration(const JobOptions& options) {
+  return !options.solution_only && !options.find_hardest_start && !options.analyze;
+}
+
 }  // namespace
 
 std::string find_repeated_expansions(const SearchStatistics& statistics, const PuzzleResult& result,
                                      const JobOptions& options) {
-  if (statistics.recoveries > 0 || options.solution_only || options.find_hardest_start ||
-      options.analyze || statistics.positions_expanded == result.reachable_positions)
+  if (statistics.recoveries > 0 || !is_plain_enumeration(options) ||
+      statistics.positions_expanded == result.reachable_positions)
     return "";
   return fmt::format("positions_expanded={} without a recovery, expected {}",
                      statistics.positions_expanded, result.reachable_positions);
+}
+
+std::string find_repeated_stop_work(const SearchStatistics& statistics, const PuzzleResult& result,
+                                    const JobOptions& options, std::uint64_t timeout_count) {
+  const std::uint64_t max_expanded_count =
+      result.reachable_positions + (2 * timeout_count * std::ranges::max(result.depth_histogram));
+  if (statistics.recoveries <= std::min<std::uint64_t>(timeout_count, 1) &&
+      (!is_plain_enumeration(options) || statistics.positions_expanded <= max_expanded_count))
+    return "";
+  return fmt::format("stops with timeout_count={} have recoveries={}, positions_expanded={} of {}",
+                     timeout_count, statistics.recoveries, statistics.positions_expanded,
+                     result.reachable_positions);
 }
 
 RepresentationCheck check_planned_stops(std::uint64_t seed) {
@@ -126,10 +143,12 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
     // Without a majority, a driver can forget the workers.
     const bool may_repeat_work =
         has_crashes || job.cluster.get_node_count() == 2 ||
-        get_probe_counts()["engine.abandon_small_search"] > abandoned_count ||
-        get_probe_counts()["engine.handover_timeout"] > timeout_count;
-    if (!may_repeat_work && statistics.recoveries > 0)
-      difference += "a stop has counted as a recovery";
+        get_probe_counts()["engine.abandon_small_search"] > abandoned_count;
+    if (!may_repeat_work) {
+      difference +=
+          find_repeated_stop_work(statistics, result, options,
+                                  get_probe_counts()["engine.handover_timeout"] - timeout_count);
+    }
     difference += find_repeated_expansions(statistics, result, options);
     return {"", difference};
   } catch (const std::runtime_error& error) {

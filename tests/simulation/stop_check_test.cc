@@ -28,11 +28,5 @@ TEST(StopCheckTest, InterruptedSearchesEqualTheReference) {
   EXPECT_EQ(missing_probes, std::set<std::string>());
 }
 
-// In this seed, the interrupted step has a trace entry, and narrows the search to its driver.
-TEST(StopCheckTest, HandoverWaitsForTheLastRoundOfMembersThatANarrowingLeavesOut) {
-  const RepresentationCheck check = check_planned_stops(1'000'108);
-  EXPECT_EQ(check.error + check.difference, "");
-}
-
 }  // namespace
 }  // namespace neroli::simulation

@@ -120,5 +120,33 @@ TEST_F(StragglerDetectorTest, NormalRoundRestartsTheCount) {
   }
 }
 
+// Member 0 takes `slowdown` times as long for each of its 10 tasks as the others, which have ended.
+std::optional<NodeId> find_step_straggler(NodeId member_count, std::uint64_t slowdown) {
+  constexpr std::uint64_t kTaskCount = 10;
+  constexpr std::uint64_t kTaskMicroseconds = 100'000;
+  const auto create_progress = [](std::uint64_t finished_count, std::uint64_t factor) {
+    wire::StepProgress progress;
+    progress.set_thread_count(1);
+    progress.set_finished_task_count(finished_count);
+    progress.set_remaining_task_count(kTaskCount - finished_count);
+    progress.set_finished_load(1000 * finished_count);
+    progress.set_busy_microseconds(finished_count * factor * kTaskMicroseconds);
+    return progress;
+  };
+  std::map<NodeId, wire::StepProgress> members;
+  for (NodeId id = 1; id < member_count; ++id) members[id] = create_progress(kTaskCount, 1);
+  StepStragglerDetector detector;
+  members[0] = create_progress(2, slowdown);
+  EXPECT_EQ(detector.add_progress(members, 1s), std::nullopt) << "one window is no evidence";
+  members[0] = create_progress(4, slowdown);
+  return detector.add_progress(members, 1s);
+}
+
+TEST(StepStragglerDetectorTest, HundredsOfMembersNeedAGreaterDelay) {
+  EXPECT_EQ(find_step_straggler(/*member_count=*/100, /*slowdown=*/8), 0);
+  EXPECT_EQ(find_step_straggler(/*member_count=*/500, /*slowdown=*/8), std::nullopt);
+  EXPECT_EQ(find_step_straggler(/*member_count=*/500, /*slowdown=*/12), 0);
+}
+
 }  // namespace
 }  // namespace neroli
