@@ -13,6 +13,8 @@ namespace {
 constexpr Color kTargetColor = 0xf0705a;
 constexpr std::array<Color, 8> kShapeColors = {0xd4bea2, 0x9cc3e4, 0xf0cd78, 0xa8d3a1,
                                                0x90d2cc, 0xcfd787, 0xc7b4e3, 0xb9c0cd};
+// No piece in a carrier's pocket may look like a part of it.
+constexpr std::array<Color, 4> kCarrierColors = {0xe9a9cf, 0x7fa3b8, 0xb3a55c, 0x9a8fe0};
 
 std::set<std::size_t> collect_named_classes(const Puzzle& puzzle) {
   std::set<std::size_t> named_classes;
@@ -65,12 +67,17 @@ std::vector<Color> choose_class_colors(const Puzzle& puzzle) {
   const std::optional<std::size_t> target_index = find_target_class(puzzle);
   std::vector<Color> colors;
   std::map<std::vector<CellOffset>, int> class_counts;  // Classes of one shape differ in color.
+  std::size_t carrier_count = 0;
   for (const PieceClass& piece_class : puzzle.classes) {
     if (target_index == colors.size()) {
       colors.push_back(kTargetColor);
       continue;
     }
     const ShapeExtent extent = measure_shape_extent(piece_class.shape);
+    if (puzzle.can_carry && extent.uncovered_cell_count > 0) {
+      colors.push_back(kCarrierColors.at(carrier_count++ % kCarrierColors.size()));
+      continue;
+    }
     const int color_index = 3 * (extent.row_count - 1) + (extent.column_count - 1) +
                             extent.uncovered_cell_count + class_counts[piece_class.shape]++;
     colors.push_back(kShapeColors.at(color_index % kShapeColors.size()));

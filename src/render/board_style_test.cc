@@ -41,6 +41,13 @@ TEST(BoardStyleTest, ColorsDoNotDependOnClassOrder) {
   EXPECT_EQ(std::set(colors.begin(), colors.end()).size(), 3);
 }
 
+TEST(BoardStyleTest, GivesNoCarrierTheColorOfAPieceInItsPocket) {
+  const auto colors =
+      choose_class_colors(parse_toml_puzzle("carry = true\nstart = ['FabF.', 'FFFF.']").puzzle);
+  ASSERT_EQ(colors.size(), 2);
+  EXPECT_NE(colors[0], colors[1]);
+}
+
 TEST(BoardStyleTest, ListsOnlyTheMasksThatCloseAnOtherwiseOpenCell) {
   const auto list_classes = [](const std::string& masks) {
     return list_masked_classes(

@@ -131,6 +131,60 @@ class ActionTest(PageTest):
         self.release_reply(is_delivered=False)
         self.assertEqual(self.browser.get_text("#editor-error"), "")
 
+    def test_submission_is_linked_if_the_design_changes_before_its_reply(self):
+        browser = self.browser
+        for text, button, selector, expected_text in (
+            ('name = "Lane"\nstart = "A."', "#submit-puzzle", "#job-name", "Lane"),
+            (LOTS.read_text(), "#submit-pack", "#table-summary", "3 of 3 complete"),
+        ):
+            browser.paste_text("#puzzle-text", text)
+            self.click_and_hold_reply(button)
+            browser.click_element("#load-example")
+            self.release_reply(is_delivered=True)
+            browser.wait_for_text("#action-notices", "is submitted")
+            browser.save_screenshot("late-reply")
+            browser.click_element("#action-notices a")
+            browser.wait_for_text(selector, expected_text)
+            browser.click_element("#action-notices button")
+            self.open_editor()
+
+    def test_failed_deletion_is_reported_after_an_outage_and_in_another_view(self):
+        browser = self.browser
+        self.open_job(*self.submit_files(HUARONG_DAO))
+        browser.run_script(
+            """const originalFetch = window.fetch;
+            window.fetch = (url, options) =>
+              options.method === "DELETE"
+                ? new Promise((_, reject) => (window.failDeletion = reject))
+                : originalFetch(url, options);"""
+        )
+        fail_script = "failDeletion(new TypeError('the node is unreachable'))"
+        browser.click_element("#delete-job")
+        browser.driver.switch_to.alert.accept()
+        browser.run_script(fail_script)
+        browser.wait_for_text("#deletion-error", "does not respond")
+        browser.run_script("dispatchEvent(new Event('recovered'))")
+        self.assertIn("not confirmed", browser.get_text("#deletion-error"))
+        browser.click_element("#delete-job")
+        browser.driver.switch_to.alert.accept()
+        self.open_cluster_view()
+        browser.run_script(fail_script)
+        browser.wait_for_text("#action-notices", '"Delete" has failed')
+
+    def test_refused_entry_of_a_cancel_is_reported(self):
+        self.submit_files(LARGE_PUZZLE)
+        self.browser.run_script("location.hash = '#/table'")
+        reply = '{"entries":[{"status":403,"error":{"message":"another owner"}}]}'
+        self.rewrite_replies("batch/cancel", ".+", reply)
+        self.browser.run_script(
+            """const rewritingFetch = window.fetch;
+            window.fetch = (url, options) =>
+              rewritingFetch(url, url.includes("cancel") ? { ...options, body: "{}" } : options);"""
+        )
+        self.browser.click_element("#cancel-table")
+        self.browser.driver.switch_to.alert.accept()
+        self.browser.wait_for_text("#table-action-error", "did not cancel 1 job: another owner")
+
     def fail_cancel(self, view, url_pattern):
         """`view` is "job" or "table". The requests that match `url_pattern` fail from now on."""
         self.browser.find_visible(f"#cancel-{view}")
@@ -146,7 +200,7 @@ class ActionTest(PageTest):
         self.browser.driver.switch_to.alert.accept()
         self.browser.wait_for_text(f"#{view}-action-error", "does not respond")
 
-    def test_error_of_cancel_ends_with_the_outage(self):
+    def test_failed_cancel_is_still_reported_after_the_outage(self):
         browser = self.browser
         [job_id] = self.submit_files(LARGE_PUZZLE)
         for view, fragment in (("job", f"#/jobs/{job_id}"), ("table", "#/table")):
@@ -154,7 +208,7 @@ class ActionTest(PageTest):
             self.fail_cancel(view, "v1/")
             browser.wait_for_text(f"#{view}-request-error", "does not respond")
             browser.run_script("window.fetch = originalFetch")
-            browser.wait_for_value(lambda view=view: browser.get_text(f"#{view}-action-error"), "")
+            browser.wait_for_text(f"#{view}-action-error", "was not confirmed; try again")
             browser.wait_for_text("#cluster-summary", " up")
 
     def test_error_of_cancel_ends_with_the_job(self):

@@ -116,8 +116,10 @@ class DrawingTest(PageTest):
         self.assertEqual(self.get_grid(), "...")
         browser.type_text("#row-count", 2)
         self.assertEqual(self.get_grid(), ".../AAA")
-        for button in ("#clear-drawing", "#edit-as-text", "#load-example"):
+        for button in ("#clear-drawing", "#edit-as-text"):
             browser.click_element(button)
+        browser.driver.switch_to.alert.accept()
+        browser.click_element("#load-example")
         browser.driver.refresh()
         self.assertIn("Huarong Dao", browser.get_value("#puzzle-text"))
         for _ in range(3):
@@ -179,6 +181,28 @@ class DrawingTest(PageTest):
         browser.click_element("#discard-hidden-cells")
         browser.type_text("#row-count", 3)
         self.assertEqual([self.get_grid(), self.get_grid("goal")], ["C../..B/...", ".../.../..."])
+
+    def test_wall_in_the_goal_does_not_replace_the_target(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", "....\nAAB.\n..B.\n....")
+        browser.click_element("#edit-as-drawing")
+        self.find_cell("goal", 0, 0).send_keys("#")
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Optimal moves"], "2")
+
+    def test_thin_walls_are_erased_and_discarded(self):
+        browser = self.browser
+        self.start_drawing(3, 3)
+        browser.select_option("#start-tool", "right")
+        self.draw_stroke((0, 0), (2, 0))
+        browser.select_option("#start-tool", ".")
+        self.draw_stroke((0, 0))
+        self.assertEqual(len(browser.find_all("#start-grid .right-wall")), 2)
+        browser.type_text("#row-count", 2)
+        self.assertIn("omits 1 thin wall", browser.get_text("#hidden-cells"))
+        browser.click_element("#discard-hidden-cells")
+        browser.type_text("#row-count", 3)
+        self.assertEqual(browser.find_all(".right-wall"), [self.find_cell("start", 1, 0)])
 
     def test_goal_piece_that_is_placed_again_leaves_no_hidden_copy(self):
         self.start_drawing(2, 2)

@@ -1,6 +1,6 @@
 """The options of a job, the forecast, and what an unfinished job shows."""
 
-from page_case import PageTest
+from page_case import LOTS, PageTest
 from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
 
 
@@ -98,6 +98,37 @@ class OptionsTest(PageTest):
         names = ("tag", "priority", "max_seconds", "max_positions", "hardest_start_requested")
         new_job, old_job = self.list_jobs()
         self.assertEqual(*([job.get(name) for name in names] for job in (new_job, old_job)))
+
+    def test_opened_job_keeps_its_method(self):
+        self.open_job(*self.submit_files(PARKING, "--solution-only", "--method", "bounded"))
+        self.browser.click_element("#edit-job")
+        self.solve_design()
+        self.assertEqual([job.get("method") for job in self.list_jobs()], ["bounded"] * 2)
+
+    def test_conflicting_options_of_a_pack_are_reported_in_the_editor(self):
+        self.browser.paste_text("#puzzle-text", LOTS.read_text())
+        for selector in ("[name=solution_only]", "#find-hardest-start", "#submit-pack"):
+            self.browser.click_element(selector)
+        self.browser.wait_for_text("#editor-error", '"Stop at the solution" excludes')
+
+    def test_huge_forecast_is_short(self):
+        figures = '"estimated_positions":3.14e40,"estimated_memory_bytes":2e40,'
+        figures += '"estimated_cpu_seconds":1e33'
+        self.rewrite_replies("estimate", ".+", f'{{"entries":[{{"puzzle":{{{figures}}}}}]}}')
+        self.browser.paste_text("#puzzle-text", 'start = "A."')
+        self.browser.wait_for_text(
+            "#preview-forecast",
+            "3.1×10⁴⁰ positions, which take roughly 2×10⁴⁰ bytes of memory and 3.2×10²⁵ years",
+        )
+        self.browser.save_screenshot("huge-forecast")
+
+    def test_huge_solution_count_does_not_widen_the_table(self):
+        self.open_job(*self.submit_files(PARKING, "--analyze"))
+        count = f'"optimal_solution_count":"{"7" * 200}"'
+        self.rewrite_replies(r"v1/jobs\?", r'"optimal_solution_count":[^,}]*', count)
+        self.browser.run_script("location.hash = '#/table'")
+        self.browser.wait_for_text("#table-rows", "about 7.8×10¹⁹⁹")
+        self.browser.save_screenshot("huge-count")
 
     def test_growing_preview_does_not_move_the_solve_button(self):
         browser = self.browser

@@ -132,6 +132,12 @@ class ReuseTest(PageTest):
             self.assertEqual(browser.get_text("#play-status"), f"Solved in {expected_moves}.")
             browser.click_element("#close-game")
 
+    def test_path_that_returns_to_its_start_is_no_move(self):
+        self.browser.paste_text("#puzzle-text", 'metric = "piece"\nstart = "A..\\n..."')
+        self.browser.click_element("#play-design")
+        self.press_keys("A", Keys.RIGHT, Keys.DOWN, Keys.LEFT, Keys.UP)
+        self.assertEqual(self.browser.get_text("#play-status"), "0 moves.")
+
     def test_play_obeys_the_rules(self):
         browser = self.browser
         self.submit_text(

@@ -147,6 +147,7 @@ class RulesTest(PageTest):
         self.assertEqual(len(browser.find_all("#start-grid .stop")), 6)
         browser.save_screenshot("rules")
         browser.click_element("#edit-as-text")
+        browser.driver.switch_to.alert.accept()
         native = tomllib.loads(browser.get_value("#puzzle-text"))
         self.assertEqual(native["thin_walls"].split(), [".....", "....D", ".....", "+...."])
         self.assertEqual(native["stops"]["F"].split(), ["..+..", "+++..", "+.+..", "....."])

@@ -43,6 +43,16 @@ class SelectionTest(PageTest):
         self.browser.find_visible("#preview-board[aria-busy=false]")
         return self.browser.get_text("#preview-summary")
 
+    def test_line_that_is_pasted_after_an_undo_replaces_the_same_card(self):
+        browser = self.browser
+        self.select_second_puzzle("\n".join(CARDS))
+        browser.copy_text(NEW_CARD)
+        self.select_text(CARDS[1])
+        for key in "vzv":
+            browser.press_shortcut(key)
+        self.assertEqual(browser.get_value("#puzzle-text").split(), [CARDS[0], NEW_CARD, CARDS[2]])
+        self.assertIn("4 × 4", self.get_checked_summary())
+
     def test_card_pasted_over_most_of_the_text_is_solved_with_the_options(self):
         browser = self.browser
         long_line = f"60 {CARDS[1]} 1000"

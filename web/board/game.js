@@ -5,6 +5,11 @@ import { OPPOSITE_DIRECTIONS, Position } from "./position.js";
 const isSameGroup = (left, right) =>
   left.length === right.length && left.every((label) => right.includes(label));
 
+function isLoop(path) {
+  const countSteps = (direction) => path.filter((step) => step === direction).length;
+  return countSteps("U") === countSteps("D") && countSteps("L") === countSteps("R");
+}
+
 export class Game {
   position;
   moves = []; // Each is {group, path}: the labels of its pieces, and its directions.
@@ -79,7 +84,8 @@ export class Game {
     return metric === "piece" || (metric !== "step" && path.at(-1) === direction);
   }
 
-  // Extends the last move where the metric counts both steps as one. A step back cancels the last.
+  // Extends the last move where the metric counts both steps as one. A step back cancels the last,
+  // and a move that returns to its start is none.
   #stepGroup(group, direction) {
     for (const label of group) {
       this.#onStep(label, [
@@ -91,11 +97,11 @@ export class Game {
     const path = lastMove && isSameGroup(lastMove.group, group) ? lastMove.path : null;
     if (path?.at(-1) === OPPOSITE_DIRECTIONS[direction]) {
       path.pop();
-      if (path.length === 0) this.moves.pop();
     } else if (path && this.#canExtend(path, direction)) {
       path.push(direction);
     } else {
       this.moves.push({ group, path: [direction] });
     }
+    if (isLoop(this.moves.at(-1).path)) this.moves.pop();
   }
 }

@@ -71,7 +71,8 @@ function deriveAxisKeys(puzzle) {
   };
 }
 
-// Returns the keys that make exactly the pieces of each class identical.
+// Returns the keys that make exactly the pieces of each class identical. Those of the checked text
+// are kept even if they have no effect, because they can get one by the next edit.
 function deriveClassKeys(puzzle, namedClasses) {
   const formatRules = ({ cells, moves_horizontally, moves_vertically, closed_cells, stops }) => {
     const coordinates = cells.map((cell) => getCellCoordinates(puzzle, cell));
@@ -80,12 +81,14 @@ function deriveClassKeys(puzzle, namedClasses) {
   };
   const representatives = [...new Map(puzzle.pieces.map((piece) => [piece.class, piece])).values()];
   const rules = representatives.filter((piece) => !namedClasses.has(piece.class)).map(formatRules);
-  const distinct = new Set(rules).size < rules.length;
+  const distinct = puzzle.native?.distinct || new Set(rules).size < rules.length;
   const interchangeable = representatives
     .filter((piece) => distinct || namedClasses.has(piece.class))
     .map((piece) => listClassLabels(puzzle, piece.class))
     .filter((labels) => labels.length > 1);
-  return { distinct, interchangeable };
+  const isListed = (labels) => interchangeable.some((listed) => listed.includes(labels[0]));
+  const statedLists = (puzzle.native?.interchangeable ?? []).filter((labels) => !isListed(labels));
+  return { distinct, interchangeable: [...interchangeable, ...statedLists] };
 }
 
 // A grid cannot show a gate under a piece, so masks close that cell to the other pieces.

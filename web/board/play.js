@@ -93,7 +93,8 @@ function bindPieceControls(element, piece) {
   });
 }
 
-// `editPuzzle(puzzle)` is called if the user takes the position as a new start.
+// `editPuzzle(puzzle)` is called if the user takes the position as a new start. The game goes on
+// if it returns or resolves to false.
 export function openGame(puzzle, { optimalMoves, editPuzzle }) {
   const board = new Board(puzzle, "Board");
   dialog = { puzzle, board, game: new Game(puzzle, animateStep), optimalMoves, editPuzzle };
@@ -110,9 +111,9 @@ handleClicks("undo-move", () => {
 });
 handleClicks("restart-game", () => openGame(dialog.puzzle, dialog));
 handleClicks("close-game", () => getElement("play-dialog").close());
-handleClicks("edit-position", () => {
-  getElement("play-dialog").close();
-  dialog.editPuzzle(replaceStart(dialog.puzzle, dialog.game.position.listAnchors()));
+handleClicks("edit-position", async () => {
+  const puzzle = replaceStart(dialog.puzzle, dialog.game.position.listAnchors());
+  if (await dialog.editPuzzle(puzzle)) getElement("play-dialog").close();
 });
 getElement("carried-pieces").addEventListener("change", ({ target: { value, checked } }) =>
   checked ? dialog.game.carriedLabels.add(value) : dialog.game.carriedLabels.delete(value),

@@ -1,6 +1,23 @@
 // Buttons with asynchronous actions, whose replies and errors belong to one job, table or design.
 
-import { getElement, handleClicks } from "./dom.js";
+import { createElement, getElement, handleClicks } from "./dom.js";
+
+const MAX_NOTICE_COUNT = 3;
+
+// Reports the outcome of an action whose subject is no longer shown. `content` is as for createElement.
+export function addNotice(content, className = "") {
+  const button = createElement("button", { type: "button" }, "Dismiss");
+  const notice = createElement("p", { class: `notice row ${className}` }, [
+    createElement("span", { class: "spacer" }, content),
+    button,
+  ]);
+  button.addEventListener("click", () => notice.remove());
+  const list = getElement("action-notices");
+  list.replaceChildren(...[...list.children, notice].slice(-MAX_NOTICE_COUNT));
+}
+
+const describeAction = (button) =>
+  `${button.closest(".view").querySelector("h1").textContent}: "${button.textContent}"`;
 
 export class ActionGroup {
   #errorElement;
@@ -8,12 +25,15 @@ export class ActionGroup {
   #busyButtons = new Set();
   #failure = null; // {button, error} of the error that is shown.
 
-  // An action's error stays in the element `errorId` until the group's next action. One that an
-  // outage caused ends with the outage.
+  // An action's error stays in the element `errorId` until the group's next action. After an outage
+  // that caused it, it says only that the action is unconfirmed.
   constructor(errorId) {
     this.#errorElement = getElement(errorId);
     window.addEventListener("recovered", () => {
-      if (this.#failure?.error.isRetryable) this.#showFailure(null);
+      if (!this.#failure?.error.isRetryable) return;
+      const { button } = this.#failure;
+      const error = new Error(`"${button.textContent}" was not confirmed; try again.`);
+      this.#showFailure({ button, error });
     });
   }
 
@@ -27,12 +47,14 @@ export class ActionGroup {
     handleClicks(buttonId, async ({ detail: clickCount }) => {
       if (clickCount > 1 || this.#busyButtons.has(button)) return;
       const { signal } = this.#controller;
+      const description = describeAction(button);
       this.#setBusy(button, true);
       this.#showFailure(null);
       try {
         await action(signal);
       } catch (error) {
-        if (!signal.aborted && !button.hidden) this.#showFailure({ button, error });
+        if (signal.aborted) addNotice(`${description} has failed. ${error.message}`, "error");
+        else if (!button.hidden) this.#showFailure({ button, error });
       }
       if (!signal.aborted) this.#setBusy(button, false);
     });

@@ -9,6 +9,7 @@ export const OPTION_TITLES = {
   metric: "Metric",
   hardest_start: "Find the hardest start",
   solution_only: "Stop at the solution",
+  method: "Method",
   tag: "Tag",
   max_positions: "Position limit",
   max_seconds: "Time limit",

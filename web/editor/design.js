@@ -21,6 +21,7 @@ export const DEFAULT_JOB_OPTIONS = {
   max_positions: "",
   max_seconds: "",
   representation: "",
+  method: "",
 };
 
 // A key that is the name of a control of the editor holds that control's value.
@@ -30,16 +31,22 @@ const DEFAULT_DESIGN = {
   fileStem: "", // Of the opened file: the default name.
   fileExtension: "", // Of the opened file, in lower case: it can select the format.
   selectedRange: null, // The {start, end} of a pack's selected puzzle in `text`, or null for the first.
+  textEdit: null, // The selections {before, after} of the edit that gave this text, or null.
+  // False while the text or the drawing has nothing that was not converted from or to the other.
+  hasOwnText: true,
+  hasOwnDrawing: true,
+  newerMode: "", // Of the copy that was edited last, or "" after a conversion.
   clearedOptions: {}, // The file options of the text that this one replaced.
   ...DEFAULT_FILE_OPTIONS,
   ...DEFAULT_JOB_OPTIONS,
   drawingName: "Drawing",
   drawingKind: "sliding",
-  drawingMetric: "", // Of the puzzle that the drawing began as.
+  drawingMetric: "", // The control `metric` shows it in that mode.
   drawingTarget: "",
   drawingExit: "right",
   drawingAxes: {}, // "horizontal" or "vertical", by the label of a one-cell car.
   drawingCarry: false,
+  drawingDistinct: false,
   drawingMarks: {}, // Thin walls and stops, as in rule_marks.js.
   rowCount: "5",
   columnCount: "4",
@@ -91,10 +98,22 @@ function publishChange(previousDesign, mergeKey = null) {
   designEvents.dispatchEvent(new Event("change"));
 }
 
+// Returns the flags of a design in which `changes` edit the text or the drawing.
+function markOwnInput(design, changes) {
+  const changedKeys = Object.keys(changes).filter(
+    (key) => !isSameDesign({ [key]: changes[key] }, design),
+  );
+  const isDrawingKey = (key) => /^drawing|^(row|column)Count$|^(start|goal)Rows$/.test(key);
+  return {
+    ...(changedKeys.includes("text") && { hasOwnText: true, newerMode: "paste" }),
+    ...(changedKeys.some(isDrawingKey) && { hasOwnDrawing: true, newerMode: "draw" }),
+  };
+}
+
 // Consecutive updates with the same `mergeKey`, other than null, are undone together.
 export function updateDesign(changes, mergeKey = null) {
   const previousDesign = getDesign();
-  const design = { ...previousDesign, ...changes };
+  const design = { ...previousDesign, ...markOwnInput(previousDesign, changes), ...changes };
   if (isSameDesign(design, previousDesign)) return;
   if (mergeKey !== null && mergeKey === lastMergeKey) versions.pop();
   if (versions.push(design) > MAX_HISTORY_LENGTH) versions.shift();

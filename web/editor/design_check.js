@@ -18,18 +18,17 @@ function selectMediaType(extension, text) {
 
 // Returns {body, query, name, mediaType} for /v1/check, or {problem} if the drawing is not ready.
 export function createCheckRequest(design) {
-  const { metric } = design;
   if (design.mode === "paste") {
     const options = Object.keys(DEFAULT_READ_OPTIONS).map((key) => [key, design[key].trim()]);
     // The node reads a car list's board size from `name`, so that must not be the typed one.
-    const query = { ...Object.fromEntries(options), metric, name: design.fileStem };
+    const query = { ...Object.fromEntries(options), metric: design.metric, name: design.fileStem };
     const mediaType = selectMediaType(design.fileExtension, design.text);
     return { body: design.text, query, name: design.textName.trim(), mediaType };
   }
   const problem = findDrawingProblem(design);
   if (problem) return { problem };
   const hasPiece = listLabels(getGrids(design).start).length > 0;
-  return { body: hasPiece ? formatToml(exportDrawing(design)) : "", query: { metric } };
+  return { body: hasPiece ? formatToml(exportDrawing(design)) : "", query: {} };
 }
 
 // Gives `name` to a single puzzle, or to those of a pack that the node has named after `stem`.

@@ -3,6 +3,7 @@
 import { getElement, handleClicks, updateText } from "../common/dom.js";
 import { OPTION_TITLES } from "../common/option_titles.js";
 import { getDesign, getHistoryStatus, redoChange, undoChange, updateDesign } from "./design.js";
+import { createModeChanges, describeOutdatedCopy, getMetricKey } from "./design_copies.js";
 import { createTextChanges } from "./text_edits.js";
 
 const TYPING_PAUSE_MS = 1000;
@@ -27,22 +28,31 @@ const readSelection = (textArea) => ({
   end: textArea.selectionEnd,
 });
 
-function readText({ target: textArea, inputType }) {
+// `typing` is the merge key of the edit.
+function readText({ target: textArea, inputType }, typing) {
   const design = getDesign();
   const after = readSelection(textArea);
   // Without an input type, a script has assigned the whole value. A drop replaces no selection.
   let before = (inputType && selectionBeforeInput) || { start: 0, end: design.text.length };
   if (inputType === "insertFromDrop") before = { start: after.start, end: after.start };
-  return createTextChanges(design, textArea.value, { before, after });
+  if (typing) typing.firstSelection ??= before;
+  return {
+    ...createTextChanges(design, textArea.value, { before, after }),
+    textEdit: { before: typing?.firstSelection ?? before, after },
+  };
 }
+
+const getDesignKey = (design, name) => (name === "metric" ? getMetricKey(design.mode) : name);
 
 function readControl(event) {
   const { name, type, value, checked } = event.target;
   // The text's "change" event follows its edits, and is not one itself.
   if (!name || (name === "text" && event.type === "change")) return;
-  const changes =
-    name === "text" ? readText(event) : { [name]: type === "checkbox" ? checked : value };
-  updateDesign(changes, getMergeKey(event));
+  const [design, mergeKey] = [getDesign(), getMergeKey(event)];
+  if (name === "text") updateDesign(readText(event, mergeKey), mergeKey);
+  else if (name === "mode") updateDesign(createModeChanges(design, value));
+  else
+    updateDesign({ [getDesignKey(design, name)]: type === "checkbox" ? checked : value }, mergeKey);
 }
 
 // Returns the [name, value] of each option that a new text has cleared, unless it is set again.
@@ -58,7 +68,7 @@ function showFileStatus(design) {
 
 export function showDesignForm(design) {
   for (const control of form.querySelectorAll("[name]")) {
-    const value = design[control.name] ?? "";
+    const value = design[getDesignKey(design, control.name)] ?? "";
     if (control.type === "checkbox") control.checked = value;
     else if (control.type === "radio") control.checked = control.value === value;
     else if (control.value !== value) control.value = value;
@@ -67,6 +77,7 @@ export function showDesignForm(design) {
   const details = form.querySelector("details");
   details.open ||= [...details.querySelectorAll("[name]")].some(({ name }) => design[name]);
   showFileStatus(design);
+  updateText(getElement("outdated-copy"), describeOutdatedCopy(design));
   getElement("paste-panel").hidden = design.mode !== "paste";
   getElement("draw-panel").hidden = design.mode !== "draw";
   const { canUndo, canRedo, isStored } = getHistoryStatus();
@@ -75,19 +86,36 @@ export function showDesignForm(design) {
   getElement("storage-warning").hidden = isStored;
 }
 
+// An assigned text has its caret at the end, so these two restore the selection of the edit.
+function selectText(selection) {
+  if (selection) getElement("puzzle-text").setSelectionRange(selection.start, selection.end);
+}
+
+function undoEdit() {
+  const { text, textEdit } = getDesign();
+  undoChange();
+  if (getDesign().text !== text) selectText(textEdit?.before);
+}
+
+function redoEdit() {
+  const { text } = getDesign();
+  redoChange();
+  if (getDesign().text !== text) selectText(getDesign().textEdit?.after);
+}
+
 export function handleHistoryKey(event) {
   const key = event.key?.toLowerCase();
   if (!(event.ctrlKey || event.metaKey) || !["y", "z"].includes(key)) return;
   if (getElement("play-dialog").open || event.target.closest("aside input")) return;
   event.preventDefault();
-  if (key === "y" || event.shiftKey) redoChange();
-  else undoChange();
+  if (key === "y" || event.shiftKey) redoEdit();
+  else undoEdit();
 }
 
 for (const type of ["input", "change"]) form.addEventListener(type, readControl, { capture: true });
 form.addEventListener("beforeinput", (event) => {
   // The browser's own history, in its menus, does not know the design's other changes.
-  const changeHistory = { historyUndo: undoChange, historyRedo: redoChange }[event.inputType];
+  const changeHistory = { historyUndo: undoEdit, historyRedo: redoEdit }[event.inputType];
   if (changeHistory) {
     event.preventDefault();
     changeHistory();
@@ -100,5 +128,5 @@ handleClicks("restore-options", () =>
   updateDesign({ ...Object.fromEntries(listClearedOptions(getDesign())), clearedOptions: {} }),
 );
 handleClicks("dismiss-options", () => updateDesign({ clearedOptions: {} }));
-handleClicks("undo-change", undoChange);
-handleClicks("redo-change", redoChange);
+handleClicks("undo-change", undoEdit);
+handleClicks("redo-change", redoEdit);

@@ -2,13 +2,13 @@
 
 import { formatGrid } from "../board/native_puzzle.js";
 import { addCoordinates, subtractCoordinates } from "../board/position.js";
-import { exportMarks, filterMarks, importMarks } from "./rule_marks.js";
+import { cropMarks, exportMarks, filterMarks, importMarks } from "./rule_marks.js";
 
 const MAX_SIDE = 32;
 // X, x, o and 0 are omitted because other formats give them a special meaning.
 const NEW_PIECE_LABELS = [..."ABCDEFGHIJKLMNOPQRSTUVWYZabcdefghijklmnpqrstuvwyz123456789"];
 const DRAWABLE_KEYS = ["name", "kind", "metric", "start", "goal", "target", "exit"];
-const RULE_KEYS = ["carry", "thin_walls", "stops"];
+const RULE_KEYS = ["carry", "distinct", "thin_walls", "stops"];
 export const AXES = ["horizontal", "vertical"];
 
 // A stroke or key that cannot apply. The message is for the user.
@@ -97,7 +97,8 @@ export function createGridChanges(design, { start, goal }) {
 // Returns the changes of `design` that discard its hidden cells.
 export function createCropChanges(design) {
   const { start, goal } = getGrids(design);
-  return createRowChanges(design, start, goal);
+  const drawingMarks = cropMarks(design.drawingMarks, start);
+  return createRowChanges({ ...design, drawingMarks }, start, goal);
 }
 
 export function fillCells(grid, cells, token) {
@@ -152,7 +153,8 @@ export function placeGoalPiece({ start, goal }, path, label) {
   return placePiece(goal, path, { label, cells, handle: cells[0] });
 }
 
-const isBlankGrid = (grid) => grid.flat().every((token) => token === ".");
+// Walls and gates are no conditions of a goal.
+const isBlankGrid = (grid) => grid.flat().every((token) => ".#-".includes(token));
 
 export const needsTarget = (design) =>
   design.drawingKind === "parking" && isBlankGrid(getGrids(design).goal);
@@ -186,6 +188,7 @@ export function exportDrawing(design) {
   const native = { name: design.drawingName, kind: design.drawingKind, start: formatGrid(start) };
   if (design.drawingMetric) native.metric = design.drawingMetric;
   if (design.drawingCarry) native.carry = true;
+  if (design.drawingDistinct) native.distinct = true;
   Object.assign(native, exportMarks(design.drawingMarks, start, listLabels(start)));
   for (const axis of AXES) {
     const labels = listOneCellCars(design).filter((label) => design.drawingAxes[label] === axis);
@@ -207,7 +210,6 @@ export function importDrawing(native) {
   const startRows = start.trim().split("\n");
   return {
     mode: "draw",
-    metric: "",
     drawingMetric: native.metric,
     drawingName: native.name ?? "",
     drawingKind: native.kind,
@@ -217,6 +219,7 @@ export function importDrawing(native) {
       AXES.flatMap((axis) => (native[axis] ?? []).map((label) => [label, axis])),
     ),
     drawingCarry: native.carry ?? false,
+    drawingDistinct: native.distinct ?? false,
     drawingMarks: importMarks(native),
     rowCount: String(startRows.length),
     columnCount: String(startRows[0].length),

@@ -28,7 +28,15 @@ import {
   placeGoalPiece,
 } from "./drawing.js";
 import { EditableGrid } from "./editable_grid.js";
-import { WALL_LAYERS, getStopLayer, hasMark, isStopLayer, toggleMarks } from "./rule_marks.js";
+import {
+  WALL_LAYERS,
+  countHiddenMarks,
+  eraseThinWalls,
+  getStopLayer,
+  hasMark,
+  isStopLayer,
+  toggleMarks,
+} from "./rule_marks.js";
 
 const START_TOOLS = [
   ["piece", "Piece"],
@@ -64,7 +72,10 @@ function applyGoalTool(design, path) {
   return fillCells(eraseLabels(grids.goal, erasedLabels), path, tool);
 }
 
-function applyToken(grid, cell, token) {
+function applyToken(name, grid, cell, token) {
+  if (name === "goal" && "#-".includes(token)) {
+    throw new DrawingError("Draw walls and gates in the start. The goal takes only pieces and _.");
+  }
   if (!/^[\w#.-]$/.test(token)) {
     throw new DrawingError(`A cell takes an ASCII letter, a digit, #, -, _ or ., not ${token}.`);
   }
@@ -73,11 +84,13 @@ function applyToken(grid, cell, token) {
 
 // `name` is "start" or "goal". `applyTool(design, path)` returns that grid after a stroke.
 function createGrid(name, applyTool) {
-  function storeGrid(design, computeGrid, mergeKey) {
+  // `erasedCells` of the start also lose their thin walls.
+  function storeGrid(design, computeGrid, { erasedCells, mergeKey }) {
     let problem = "";
     try {
       const grids = { ...getGrids(design), [name]: computeGrid() };
-      updateDesign(createGridChanges(design, grids), mergeKey);
+      const drawingMarks = eraseThinWalls(design.drawingMarks, name === "start" ? erasedCells : []);
+      updateDesign(createGridChanges({ ...design, drawingMarks }, grids), mergeKey);
     } catch (error) {
       if (!(error instanceof DrawingError)) throw error;
       problem = error.message;
@@ -92,10 +105,16 @@ function createGrid(name, applyTool) {
         return (path) =>
           updateDesign({ drawingMarks: toggleMarks(design.drawingMarks, tool, path) }, mergeKey);
       }
-      return (path) => storeGrid(design, () => applyTool(design, path), mergeKey);
+      return (path) =>
+        storeGrid(design, () => applyTool(design, path), {
+          erasedCells: tool === "." ? path : [],
+          mergeKey,
+        });
     },
     typeToken(cell, token) {
-      storeGrid(getDesign(), () => applyToken(getGrids(getDesign())[name], cell, token));
+      storeGrid(getDesign(), () => applyToken(name, getGrids(getDesign())[name], cell, token), {
+        erasedCells: token === "." ? [cell] : [],
+      });
     },
   });
 }
@@ -111,10 +130,15 @@ function showGoalToolHint() {
 
 function showHiddenCells(design) {
   const cellCount = Object.values(listHiddenTokens(design)).flat().length;
-  getElement("hidden-cells").hidden = cellCount === 0;
+  const markCount = countHiddenMarks(design.drawingMarks, getGrids(design).start);
+  const parts = [
+    cellCount > 0 && formatQuantity(cellCount, "drawn cell"),
+    markCount > 0 && (markCount === 1 ? "1 thin wall or stop" : `${markCount} thin walls or stops`),
+  ].filter(Boolean);
+  getElement("hidden-cells").hidden = parts.length === 0;
   updateText(
     getElement("hidden-cell-count"),
-    `The puzzle omits ${formatQuantity(cellCount, "drawn cell")} outside this size.`,
+    `The puzzle omits ${parts.join(" and ")} outside this size.`,
   );
 }
 
@@ -192,9 +216,9 @@ handleClicks("clear-drawing", () =>
     startRows: [],
     goalRows: [],
     drawingTarget: "",
-    drawingMetric: "",
     drawingAxes: {},
     drawingCarry: false,
+    drawingDistinct: false,
     drawingMarks: {},
   }),
 );

@@ -4,10 +4,17 @@ import { deriveNativePuzzle, downloadPuzzle, formatToml } from "../board/native_
 import { openGame } from "../board/play.js";
 import { ActionGroup } from "../common/actions.js";
 import { poll, sleep } from "../common/api.js";
-import { downloadText, getElement, handleClicks } from "../common/dom.js";
+import { downloadText, getElement, handleClicks, updateText } from "../common/dom.js";
 import { solvePack, solvePuzzle } from "../jobs/job_requests.js";
-import { designEvents, getDesign, pinDesignToTab, updateDesign } from "./design.js";
+import {
+  designEvents,
+  getDesign,
+  getHistoryStatus,
+  pinDesignToTab,
+  updateDesign,
+} from "./design.js";
 import { createCheckRequest, fetchEntries } from "./design_check.js";
+import { confirmConversion, confirmPackReplacement } from "./design_copies.js";
 import { handleHistoryKey, showDesignForm } from "./design_form.js";
 import { exportDrawing, importDrawing } from "./drawing.js";
 import { showDrawing } from "./drawing_panel.js";
@@ -46,11 +53,17 @@ const waitForPress = () => pressCompletion;
 
 const getSelectedEntry = () => findSelectedEntry(check.entries, getDesign().selectedRange);
 
+const isPackShown = () => check.entries?.length > 1;
+
+// Without the browser's storage, a download is the only copy of a pack.
+const downloadsWholePack = () => isPackShown() && !getHistoryStatus().isStored;
+
 // The buttons stay enabled during a check, so that no click is lost; their actions wait for it.
 function showCheck() {
   const isInvalid = check.entries !== null && !getSelectedEntry()?.puzzle;
   for (const id of PUZZLE_BUTTON_IDS) getElement(id).disabled = isInvalid;
   getElement("download-design").disabled = check.entries?.length === 0;
+  updateText(getElement("download-design"), downloadsWholePack() ? "Download all" : "Download");
   getElement("preview-board").ariaBusy = check.entries === null;
   if (check.entries) showPreview(check.entries, getSelectedEntry());
   updatePackSelector(getDesign().text);
@@ -105,13 +118,47 @@ export function watchDesign(signal) {
 const loadText = (text, changes = {}) =>
   updateDesign({ ...createReplacementChanges(getDesign(), text), ...changes });
 
-// Opens a resolved puzzle in the editor, with the job options `options`: as a drawing if the tools
-// can express it, or else as text.
-export function editPuzzle(puzzle, options) {
+// Returns the changes that show `puzzle` as a drawing if the tools can express it, or else as text.
+function createPuzzleChanges(puzzle) {
   const native = deriveNativePuzzle(puzzle);
-  const changes = importDrawing(native) ?? createFileChanges(formatToml(native));
-  updateDesign({ ...changes, ...createOptionChanges(options) });
+  return importDrawing(native) ?? createFileChanges(formatToml(native));
+}
+
+// If the node does not answer, the text can be a pack.
+const canTextBePack = (design) =>
+  fetchEntries(createCheckRequest({ ...design, mode: "paste" })).then(
+    (entries) => entries.length > 1,
+    () => true,
+  );
+
+// Opens a job's resolved puzzle in the editor, with the job options `options`. Returns false if the
+// user keeps a pack instead.
+export async function editPuzzle(puzzle, options) {
+  const changes = createPuzzleChanges(puzzle);
+  if (changes.mode === "paste" && (await canTextBePack(getDesign())) && !confirmPackReplacement())
+    return false;
+  const unrelatedCopies = { hasOwnText: true, hasOwnDrawing: true, newerMode: "" };
+  updateDesign({ ...changes, ...createOptionChanges(options), ...unrelatedCopies });
   location.hash = "#/";
+  return true;
+}
+
+// Like editPuzzle, for a position of the shown puzzle.
+function useAsStart(puzzle) {
+  const changes = createPuzzleChanges(puzzle);
+  const isConfirmed =
+    changes.mode === getDesign().mode
+      ? !isPackShown() || confirmPackReplacement()
+      : confirmConversion(getDesign());
+  if (isConfirmed) updateDesign(changes);
+  return isConfirmed;
+}
+
+// Applies `changes`, which replace the other copy with the shown one. Of a pack, they have only one
+// puzzle.
+function convertDesign(changes) {
+  if (!confirmConversion(getDesign())) return;
+  updateDesign({ ...changes, hasOwnText: isPackShown(), hasOwnDrawing: false, newerMode: "" });
 }
 
 // Runs `action(signal)` on a click, once the design is checked, unless it changes before that.
@@ -139,17 +186,14 @@ bindCheckedAction("submit-pack", (signal) => {
 bindPuzzleAction("submit-puzzle", ({ native }, signal) =>
   solvePuzzle(native, readJobOptions(getDesign()), signal),
 );
-bindPuzzleAction("play-design", (puzzle) =>
-  openGame(puzzle, { editPuzzle: (position) => editPuzzle(position, getDesign()) }),
-);
+bindPuzzleAction("play-design", (puzzle) => openGame(puzzle, { editPuzzle: useAsStart }));
 // A design that the node has not read, because it is invalid or the node is down, is saved as it is.
 bindCheckedAction("download-design", () => {
   const [design, puzzle] = [getDesign(), getSelectedEntry()?.puzzle];
-  if (puzzle) {
+  if (puzzle && !downloadsWholePack()) {
     downloadPuzzle(puzzle);
   } else if (design.mode === "draw") {
-    const native = { ...exportDrawing(design), ...(design.metric && { metric: design.metric }) };
-    downloadText(design.drawingName, ".toml", formatToml(native));
+    downloadText(design.drawingName, ".toml", formatToml(exportDrawing(design)));
   } else {
     downloadText(design.textName || design.fileStem, design.fileExtension || ".txt", design.text);
   }
@@ -158,12 +202,11 @@ bindPuzzleAction("edit-as-drawing", (puzzle) => {
   const changes = importDrawing(deriveNativePuzzle(puzzle));
   if (!changes)
     throw new Error("This puzzle has labels or rules for which there is no drawing tool.");
-  updateDesign(changes);
+  convertDesign(changes);
 });
-handleClicks("edit-as-text", () => {
-  const text = formatToml(exportDrawing(getDesign()));
-  updateDesign({ ...createFileChanges(text), metric: getDesign().metric });
-});
+handleClicks("edit-as-text", () =>
+  convertDesign(createFileChanges(formatToml(exportDrawing(getDesign())))),
+);
 handleClicks("load-example", () => loadText(formatToml(EXAMPLE)));
 handleClicks("open-file", () => getElement("puzzle-file").click());
 getElement("puzzle-file").addEventListener("change", async ({ target: input }) => {

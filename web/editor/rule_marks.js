@@ -21,6 +21,29 @@ export function toggleMarks(marks, layer, path) {
   return { ...marks, [layer]: keys };
 }
 
+// Returns `marks` with the keys for which `isKept(key, layer)` holds.
+const selectMarks = (marks, isKept) =>
+  Object.fromEntries(
+    Object.entries(marks).map(([layer, keys]) => [layer, keys.filter((key) => isKept(key, layer))]),
+  );
+
+export function eraseThinWalls(marks, cells) {
+  const keys = cells.map(formatCellKey);
+  return selectMarks(marks, (key, layer) => isStopLayer(layer) || !keys.includes(key));
+}
+
+function isInGrid(key, grid) {
+  const [row, column] = key.split(",");
+  return grid[row]?.[column] !== undefined;
+}
+
+export const cropMarks = (marks, grid) => selectMarks(marks, (key) => isInGrid(key, grid));
+
+export const countHiddenMarks = (marks, grid) =>
+  Object.values(marks)
+    .flat()
+    .filter((key) => !isInGrid(key, grid)).length;
+
 // Returns `marks` without the stops of pieces that are not in `labels`.
 export function filterMarks(marks, labels) {
   const layers = [...WALL_LAYERS, ...labels.map(getStopLayer)];

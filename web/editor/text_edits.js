@@ -24,6 +24,7 @@ export const createFileChanges = (text) => ({
   ...NO_FILE,
   mode: "paste",
   text,
+  textEdit: null,
   selectedRange: null,
   clearedOptions: {},
 });

@@ -1,7 +1,10 @@
 // Requests that submit, read and cancel jobs, and the packs that this browser has submitted.
 
+import { addNotice } from "../common/actions.js";
 import { ApiError, BULK_TIMEOUT_MS, formatUrl, requestJson } from "../common/api.js";
+import { createElement } from "../common/dom.js";
 import { formatExactJson } from "../common/exact_json.js";
+import { formatQuantity } from "../common/format.js";
 import { sharedStore } from "../common/storage.js";
 import { acquireIdempotencyKey, releaseIdempotencyKey } from "./idempotency_keys.js";
 
@@ -53,7 +56,15 @@ async function requestBatch(operation, key, items, signal) {
 }
 
 export const readJobs = (jobIds, signal) => requestBatch("get", "ids", jobIds, signal);
-export const cancelJobs = (jobIds) => requestBatch("cancel", "ids", jobIds);
+
+// Throws unless each job is cancelled, has ended or is deleted.
+export async function cancelJobs(jobIds) {
+  const replies = await requestBatch("cancel", "ids", jobIds);
+  const refusals = replies.filter(({ status, error }) => error && status !== 410);
+  if (refusals.length === 0) return;
+  const jobCount = formatQuantity(refusals.length, "job");
+  throw new Error(`The node did not cancel ${jobCount}: ${refusals[0].error.message}`);
+}
 
 // Returns {key, replies}. Until the caller releases `key`, an equal call gives the same jobs.
 async function submitPuzzles(nativePuzzles, options) {
@@ -72,14 +83,19 @@ async function submitPuzzles(nativePuzzles, options) {
   }
 }
 
-// Submits a native JSON object and opens its job, unless `signal` has aborted by then. `options`
-// are keys of a batch entry.
+// Opens the view of a submission, or only links to it if the user has moved on.
+function showSubmission(name, hash, signal) {
+  if (signal.aborted) addNotice([createElement("a", { href: hash }, name), " is submitted."]);
+  else location.hash = hash;
+}
+
+// Submits a native JSON object and shows its job. `options` are keys of a batch entry.
 export async function solvePuzzle(nativePuzzle, options, signal) {
   const { key, replies } = await submitPuzzles([nativePuzzle], options);
   releaseIdempotencyKey(key);
   const [{ status, job, error }] = replies;
   if (error) throw new ApiError(status, error);
-  if (!signal.aborted) location.hash = `#/jobs/${job.id}`;
+  showSubmission(job.name || job.id, `#/jobs/${job.id}`, signal);
 }
 
 const listStoredPacks = () => sharedStore.readList(PACKS_KEY);
@@ -87,18 +103,21 @@ const listStoredPacks = () => sharedStore.readList(PACKS_KEY);
 // Returns {key, name, rows} or undefined. A row is {line, id} or {line, error}.
 export const findStoredPack = (key) => listStoredPacks().find((pack) => pack.key === key);
 
-// Submits the valid `entries` of a reply from /v1/check, and opens the table of all of them.
-// If `signal` has aborted by then, the next equal call opens that table.
+// Submits the valid `entries` of a reply from /v1/check, and shows the table of all of them.
+// If `signal` has aborted by then, the next equal call gives the same jobs.
 export async function solvePack({ name, entries }, options, signal) {
   const nativePuzzles = entries.flatMap((entry) => entry.puzzle?.native ?? []);
   const { key, replies } = await submitPuzzles(nativePuzzles, options);
-  if (signal.aborted) return;
+  if (!signal.aborted) releaseIdempotencyKey(key);
+  // The options, which all puzzles share, are more likely at fault than each of them.
+  if (replies.length > 0 && replies.every(({ error }) => error))
+    throw new ApiError(replies[0].status, replies[0].error);
   const rows = entries.map((entry) => {
     const { job, error } = entry.puzzle ? replies.shift() : entry;
     return { line: entry.line, id: job?.id, error: error?.message };
   });
-  const packs = [{ key, name, rows }, ...listStoredPacks()].slice(0, MAX_STORED_PACK_COUNT);
+  const otherPacks = listStoredPacks().filter((pack) => pack.key !== key);
+  const packs = [{ key, name, rows }, ...otherPacks].slice(0, MAX_STORED_PACK_COUNT);
   sharedStore.writeList(PACKS_KEY, packs);
-  releaseIdempotencyKey(key);
-  location.hash = formatUrl("#/table", { pack: key });
+  showSubmission(name, formatUrl("#/table", { pack: key }), signal);
 }

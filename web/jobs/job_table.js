@@ -162,6 +162,5 @@ actions.bindAction("cancel-table", async () => {
       `The table shows ${formatCount(shownIds.length)}.`
     : `Cancel ${formatQuantity(shownIds.length, "unfinished job")}?`;
   if (!confirm(question)) return;
-  await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds);
-  refreshJobList();
+  await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds).finally(refreshJobList);
 });

@@ -2,7 +2,7 @@
 // duplicatedJob}, each optional.
 
 import { createBadge, createElement } from "../common/dom.js";
-import { formatCount, formatTime } from "../common/format.js";
+import { formatCount, formatShortCount, formatTime } from "../common/format.js";
 import { replaceOptionNames } from "../common/option_titles.js";
 import {
   formatLabels,
@@ -46,7 +46,12 @@ export const COLUMNS = [
     getValue: ({ job }) => job?.hardest_start?.optimal_moves,
     format: formatCount,
   },
-  { title: "Solutions", getValue: ({ job }) => getSolutionCount(job), format: formatCount },
+  {
+    title: "Solutions",
+    getValue: ({ job }) => getSolutionCount(job),
+    format: (count) =>
+      createElement("span", { title: formatCount(count) }, formatShortCount(count)),
+  },
   {
     title: "First moves",
     getValue: ({ job }) => job?.analysis?.first_move_notation?.length,
