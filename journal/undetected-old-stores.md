@@ -11,6 +11,9 @@ Release 0.5.0 documented five ways in which an old or partial store served. Thre
 | The nodes ran on copies of their stores, and return to the originals on the same hosts. | The note now has its directory's path. It differs from this store, and that directory still has one. | None for a copy or move of a whole store, which matches the note. | `test_abandoned_stores_do_not_serve_in_place_of_their_newer_copies` |
 | `tar` restores a store under a running node. | A process whose store is not established does not take that flag from files that appear. If the copy continues in a file that a salvage has set aside, the scrub sees it, and salvages that file too. | Such a restore ends with `cluster recover`. | `CatchUpTest.StoresThatAreRestoredUnderRunningNodesWaitForTheOperator`, `SqliteRecordStoreTest.SalvagesTheRestOfARestoreThatContinuesInASetAsideFile` |
 
+The note names no path above 128 bytes, because of the keyring's quota. It is taken for another cluster's if both the secret and the node's address have changed:
+clusters without a nonce share one ID. At first the secret alone decided, and a rotation hid the newer store.
+
 Eight slow restores by `tar`, with shuffled files, lost no job even before that change: leases already cover a local disk. The change is for
 network file systems, and for a copy that begins during a salvage's renames. A node that *starts* during a stalled copy without leases
 can still take the partial store for a damaged one, and serves beside a majority of such stores until the copy continues.

@@ -10,6 +10,8 @@
 **Fix.** These commands exit with 2, before any change, if a node has a later epoch with a node that the file lacks. If no node is healthy, the epoch markers on
 the hosts decide. `up` and `down` with `--id` claim nothing about other nodes, and still run. The credential commands and `up` check again at their end.
 
+At first `up` also refused a file that an interrupted resize had left one epoch behind, while `resize` needed the stopped nodes. It now starts them before it fails.
+
 **Cost.** One more request per node, and one more ssh connection per host while no node is healthy.
 
 **What remains.** A copy of a local cluster's directory cannot learn of a resize while all of the nodes that it lists are stopped.

@@ -192,7 +192,9 @@ void Node::open_record_store() {
     if (!options_.is_temporary) {
       note.emplace(fmt::format("{:016x}:{}", options_.config.cluster_id, options_.node_id),
                    options_.data_directory,
-                   compute_record_digest(read_peer_secret(options_.config)));
+                   NoteTags{compute_record_digest(read_peer_secret(options_.config)),
+                            compute_record_digest(format_network_address(
+                                options_.config.get_node(options_.node_id).peer_address))});
     }
     record_store_.set_store(
         open_sqlite_record_store(

@@ -27,7 +27,7 @@ constexpr std::size_t kMaxRootNoteCount = 2048;
 // With it, 64 notes stay within the default quota of 20,000 bytes.
 constexpr std::size_t kMaxNotedPathSize = 128;
 
-// Precedes the bytes in the key's payload. They can be followed by a tag of the secret, the path
+// Precedes the bytes in the key's payload. They can be followed by the NoteTags, the path
 // that has `path_digest`, and one byte with the path's size.
 struct NoteHeader {
   std::int64_t write_time = 0;  // In ticks of the steady clock, which all processes share.
@@ -87,12 +87,11 @@ std::string get_canonical_path(const std::filesystem::path& path) {
 
 }  // namespace
 
-StoreNote::StoreNote(std::string_view name, const std::filesystem::path& directory,
-                     std::uint64_t secret_digest)
+StoreNote::StoreNote(std::string_view name, const std::filesystem::path& directory, NoteTags tags)
     : description_(std::string(kKeyDescriptionPrefix).append(name)),
       directory_(get_canonical_path(directory)),
       path_digest_(compute_record_digest(directory_)),
-      secret_tag_(fmt::format("{:016x}", secret_digest)) {}
+      tags_(tags) {}
 
 std::optional<StoreNote::Content> StoreNote::read_content() const {
   possess_user_keyring();
@@ -102,12 +101,15 @@ std::optional<StoreNote::Content> StoreNote::read_content() const {
   if (payload.size() < sizeof(NoteHeader)) return std::nullopt;
   Content content{decode_note_header(payload).path_digest, {}, payload.substr(sizeof(NoteHeader))};
   const std::size_t path_size = static_cast<unsigned char>(payload.back());
-  if (secret_tag_.size() + path_size >= content.bytes.size()) return content;
+  if (sizeof(NoteTags) + path_size >= content.bytes.size()) return content;
   const std::size_t path_offset = content.bytes.size() - path_size - 1;
   const std::string path = content.bytes.substr(path_offset, path_size);
   if (compute_record_digest(path) != content.path_digest) return content;
-  const std::size_t tag_offset = path_offset - secret_tag_.size();
-  if (content.bytes.substr(tag_offset).starts_with(secret_tag_)) content.directory = path;
+  const std::size_t tag_offset = path_offset - sizeof(NoteTags);
+  NoteTags tags;
+  std::memcpy(static_cast<void*>(&tags), &content.bytes[tag_offset], sizeof(tags));
+  if (tags.secret_digest == tags_.secret_digest || tags.address_digest == tags_.address_digest)
+    content.directory = path;
   content.bytes.resize(tag_offset);
   return content;
 }
@@ -130,7 +132,9 @@ void StoreNote::write_bytes(std::string bytes) {
   std::string payload =
       std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes_;
   if (directory_.size() <= kMaxNotedPathSize)
-    payload.append(secret_tag_ + directory_).push_back(static_cast<char>(directory_.size()));
+    payload.append(reinterpret_cast<const char*>(&tags_), sizeof(tags_))
+        .append(directory_)
+        .push_back(static_cast<char>(directory_.size()));
   const std::int64_t previous_id =
       std::exchange(key_id_, ::syscall(SYS_add_key, "user", description_.c_str(), payload.data(),
                                        payload.size(), KEY_SPEC_USER_KEYRING));

@@ -9,6 +9,13 @@
 
 namespace neroli {
 
+// Distinguish clusters that have one ID, as those without a nonce do. Each can change, so notes are
+// of one cluster if either tag is equal.
+struct NoteTags {
+  std::uint64_t secret_digest = 0;
+  std::uint64_t address_digest = 0;
+};
+
 // A few bytes about one job store, in the user's kernel keyring. They outlive the process and the
 // user's sessions, but not a reboot, and no other user can read, write or block them. Unlike files
 // in /dev/shm, they are not removed by logind at a logout.
@@ -25,14 +32,12 @@ class StoreNote {
   };
 
   // `name` identifies the node. A note that was written for another `directory` reads as absent.
-  // `secret_digest` distinguishes clusters that have one name, as those without a nonce do.
-  StoreNote(std::string_view name, const std::filesystem::path& directory,
-            std::uint64_t secret_digest = 0);
+  StoreNote(std::string_view name, const std::filesystem::path& directory, NoteTags tags = {});
 
   // Returns no bytes if the note is absent.
   [[nodiscard]] std::string read_bytes() const;
   // Returns the note of this node if it was written for another directory. That directory is empty
-  // if its path is long, if the note has another `secret_digest`, or if release 0.5.0 has written
+  // if its path is long, if the note has other tags, or if release 0.5.0 has written
   // it.
   [[nodiscard]] std::optional<Content> read_other_note() const;
   // Throws StorageError if the earlier bytes remain readable.
@@ -46,7 +51,7 @@ class StoreNote {
   std::string description_;
   std::string directory_;  // Canonical.
   std::uint64_t path_digest_;
-  std::string secret_tag_;
+  NoteTags tags_;
   std::string bytes_;
   std::chrono::steady_clock::time_point write_time_;
   std::int64_t key_id_ = 0;  // Of the last write: -1 if it has failed, and 0 before the first.

@@ -54,7 +54,8 @@ TEST(StoreNoteTest, IsAbsentForAnotherNameOrDirectoryAndAfterAnEmptyWrite) {
   EXPECT_EQ(other_note.bytes, "content");
   EXPECT_EQ(other_note.directory, "/data");
   EXPECT_FALSE(note.read_other_note());
-  const StoreNote other_cluster(create_note_name(1), "/copy", /*secret_digest=*/1);
+  const StoreNote other_cluster(create_note_name(1), "/copy",
+                                {.secret_digest = 1, .address_digest = 1});
   EXPECT_EQ(other_cluster.read_other_note().value_or(other_note).directory, "");
   note.write_bytes("");
   EXPECT_EQ(note.read_bytes(), "");

@@ -54,6 +54,7 @@ class UsedDirectoryTest(CommandTest):
         self.run_neroli("cluster", "up", "--dir", "copy")
         job_id = self.run_json("solve", PARKING, "--config", self.config)[0]["id"]
         self.run_neroli("cluster", "down", "--dir", "copy")
+        self.run_cluster("rotate", "secret")
         for _ in range(2):
             self.assert_up_waits_for_operator()
             self.run_cluster("down")

@@ -215,6 +215,16 @@ class LocalResizeTest(ResizeCase):
         self.start_cluster("main", 1)
         self.assert_other_directory_is_not_marked(("--local", 2), ("--local", 1))
 
+    def test_up_starts_the_old_nodes_of_a_resize_that_has_not_reached_the_file(self):
+        self.start_cluster("main", 3)
+        text = self.config.read_text()
+        self.run_cluster("resize", "--local", 4, "--no-launch", expected_status=3)
+        self.config.write_text(text)
+        self.run_cluster("down", "--id", "1,2")
+        self.assertIn("would omit node 3", self.run_cluster("up", expected_status=2).stderr)
+        self.run_cluster("resize", "--local", 4)
+        self.assert_healthy_nodes(range(4))
+
     def test_edited_new_nodes_finish_their_resize(self):
         self.start_cluster("main", 1)
         self.run_cluster("resize", "--local", 3, "--no-launch", expected_status=3)

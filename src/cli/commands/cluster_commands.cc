@@ -209,8 +209,13 @@ ExitStatus run_cluster_up(const Options& options) {
     require_compatible_nodes(config, /*ignores_minority=*/false);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
   const bool needs_current_list = exists && selects_all_nodes(options);
-  if (needs_current_list)
-    require_current_node_list(cluster, *launcher, probe_all_nodes(cluster.config));
+  if (needs_current_list) {
+    const std::vector<NodeStatus> statuses = probe_all_nodes(config);
+    // An interrupted resize leaves the file one epoch behind, and its repetition needs the old
+    // nodes.
+    if (std::ranges::max(statuses, {}, &NodeStatus::epoch).epoch != config.epoch + 1)
+      require_current_node_list(cluster, *launcher, statuses);
+  }
   if (!start_nodes(cluster, *launcher, options, node_ids)) {
     if (exists && !options.cluster.is_this_host) warn_of_absent_nodes(config);
     return ExitStatus::kUnavailable;
