@@ -500,6 +500,24 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
+  /v1/cluster/forget-absent:
+    post:
+      summary: State that the data directories of all removed nodes and absent workers are erased
+      description: "`neroli delete --forget-absent` sends this request."
+      responses:
+        "200":
+          description: A majority stores it, and later deletions do not name these machines.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: {type: string, enum: [ok]}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/generate:
     post:
       summary: Run one attempt of `neroli generate --config`
@@ -737,7 +755,7 @@ components:
           schema: {$ref: "#/components/schemas/ErrorReply"}
   schemas:
     UnconfirmedIds:
-      description: The IDs of the machines whose files may still hold the deleted jobs, without workers that have been absent for over 5 s.
+      description: The IDs of the machines whose files may still hold the deleted jobs, also removed nodes, absent workers and nodes with `*.corrupt` files.
       type: array
       items: {type: integer, format: int64}
     Metric: {type: string, enum: [step, slide, piece, push]}

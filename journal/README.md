@@ -70,11 +70,11 @@ describes the current release.
 | [Replay](replay.md) | How does a failure cost only what it lost? |
 | [Streamed replay](streamed-replay.md), [rented workers](rented-workers.md) | Which recovery is cheapest, and where do copies survive? |
 | [Leaving within a step](leaving-within-a-step.md), [sequential spill](sequential-spill.md) | What if a depth takes minutes, or exceeds the memory and the disk? |
-| [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
+| [Job records](job-records.md), [claims](claims.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
 | [Store notes](store-notes.md) | What shows that a store was not rolled back? |
 | [Bootstrap permission](bootstrap-permission.md), [undetected old stores](undetected-old-stores.md) | When may empty, old or partial stores serve? |
-| [Roles](roles.md), [deletion](deletion.md) | Who sees a job, and how does it leave every file? |
+| [Roles](roles.md), [deletion](deletion.md), [absent holders](absent-holders.md) | Who sees a job, and how does it leave every file? |
 | [Resizing](resizing.md) | How do the voters change while jobs run? |
 | [Epoch markers](epoch-markers.md) | Can a restored `cluster.toml` form a second cluster? |
 | [One data directory](one-data-directory.md) | Which store does a node start, and which process does a command signal? |

@@ -69,7 +69,7 @@ Ignoring invitations until the check ends was rejected: a driver would wait for 
 
 ## Left open
 
-- A worker is dropped from the roster after 5 s of silence, so a reply cannot name one that has been absent for longer.
+- A worker is dropped from the roster after 5 s of silence, so a reply could not name one that had been absent for longer. The [holder record](absent-holders.md) now does.
 - A list can omit a job whose tombstone only a minority holds. An exact list would need the erased sort keys.
 - The `proven_solution` of a job that is imported as failed or cancelled is replayed, but not proven again. Every field that could
   support it is as editable as the solution, and a new cluster has no key of the old one. A fix needs a search after the import,

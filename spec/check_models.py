@@ -125,6 +125,7 @@ CONFIGURATIONS = {
         "OMIT_FILE_REMOVAL_BEFORE_HEALTH",
         "OMIT_DIGEST_MAJORITY",
     ],
+    "external_holders": ["", "OMIT_ENTRY", "OMIT_FILE_LIST", "OMIT_GRANTS_DURING_POLL"],
     "seed_snapshot": ["", "OMIT_SEPARATE_ROLE", "OMIT_OLDER_DEPTH", "OMIT_FILTER_OF_PARTIAL_RUNS"],
     "interrupted_step": [
         "",

@@ -20,3 +20,8 @@
 **Tests.** `ClaimsTest` and `CatchUpTest.PromiseOfASupersededProcessChoosesNoRecord`; all but `JobOfAnEarlierReleaseCanBeCancelledAndDeleted` fail on 0.5.0. The simulator's clients and `tests/faults/load.py`
 change the tag of each repetition, and the former import cancelled and deleted jobs. `faults_refused-requests` failed on 0.5.0 with two of three seeds.
 Tests that dropped every message with a job's puzzle, to let only its claim through, now drop by the record's state.
+
+## A refused import added its other jobs
+
+**Found by** a model that tested the fix. An import that lost the claim of a result got 400, but its new jobs were claimed in the same ballot, and appeared 10 s later.
+It now claims the results first (`ClaimsTest.ImportThatLosesTheClaimOfAResultAddsNoOtherJob`).

@@ -83,4 +83,11 @@ void serve_batch_deletion(const ApiCallPointer& call) {
   });
 }
 
+void serve_absent_machine_erasure(JobService& service, const ApiCallPointer& call) {
+  spdlog::info("the token {:?} states that the absent machines are erased", call->principal.name);
+  service.forget_absent_machines(require_value<std::monostate>(call, [call](std::monostate) {
+    call->respond(create_json_response(200, {{"status", "ok"}}));
+  }));
+}
+
 }  // namespace neroli

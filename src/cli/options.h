@@ -83,6 +83,7 @@ struct Options {
   std::string priority = "normal";
   bool forces_search = false;
   bool waits = false;
+  bool forgets_absent_machines = false;
   std::size_t job_limit = 100;
 
   std::size_t node_count = 1;

@@ -290,6 +290,11 @@ std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids, bool
   return replies;
 }
 
+void JobClient::forget_absent_machines() {
+  cluster_.send_request({Method::kPost, "/v1/cluster/forget-absent", ""},
+                        [](const Json& body) { return has_string_member(body, "status"); });
+}
+
 DeletionReply JobClient::delete_jobs(std::span<const Json> job_ids) {
   DeletionReply reply;
   const auto send_deletions = [&](std::span<const Json> items) {

@@ -70,6 +70,9 @@ class JobClient {
   // Retries likewise. Without IDs, the reply covers all deleted jobs.
   DeletionReply delete_jobs(std::span<const Json> job_ids);
 
+  // States that no removed node and no absent worker has a file any more.
+  void forget_absent_machines();
+
   // Both pass each item to `on_item`, until it returns false or no item remains.
   void list_jobs(const QueryParameters& parameters,
                  const std::function<bool(const Json&)>& on_item);

@@ -1,5 +1,7 @@
 #include "cluster/job_deletion.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -65,19 +67,28 @@ void answer_erasure_request(MemberService& members, wire::ErasureReply message,
 }
 
 JobDeletion::JobDeletion(RecordContext context, Replicator& replicator, const JobListing& listing,
-                         MemberService& members)
-    : context_(context), replicator_(replicator), listing_(listing), members_(members) {
+                         ExternalHolders& holders, MemberService& members)
+    : context_(context),
+      replicator_(replicator),
+      listing_(listing),
+      holders_(holders),
+      members_(members) {
   context.gatherer.set_handler(GatherService::kErasure, [this](NodeId /*origin*/,
                                                                const std::string& payload,
                                                                const auto& reply) {
     Replica& replica = context_.replica;
     if (!replica.is_loaded()) return reply({});
     replica.merge_records(decode_erasure_request(payload), [this, &replica, reply](bool is_synced) {
-      wire::ErasureReply message;
-      message.set_has_succeeded(is_synced);
-      message.set_is_ready(replica.is_ready());
-      message.set_deletion_digest(replica.get_index().get_deletion_digest());
-      answer_erasure_request(members_, std::move(message), reply);
+      replica.find_corrupt_files([this, &replica, reply, is_synced](bool has_corrupt_files) {
+        if (has_corrupt_files)
+          spdlog::warn("no deletion is confirmed while the data directory has *.corrupt files");
+        wire::ErasureReply message;
+        message.set_has_succeeded(is_synced);
+        message.set_is_ready(replica.is_ready());
+        message.set_deletion_digest(replica.get_index().get_deletion_digest());
+        message.set_has_corrupt_files(has_corrupt_files);
+        answer_erasure_request(members_, std::move(message), reply);
+      });
     });
   });
 }
@@ -107,6 +118,7 @@ void JobDeletion::commit_next_tombstones(const OperationPointer& operation) {
       operation->is_deleted.push_back(is_job);
       if (!is_job || !operation->deleted_ids.insert(record->id).second) continue;
       const Record tombstone = is_tombstone(record) ? record : create_tombstone(*record);
+      operation->submission_times_us.push_back(record->submitted_at_us);
       operation->request.add_tombstones(tombstone->bytes);
       if (!is_tombstone(record)) tombstones.push_back(tombstone);
     }
@@ -121,7 +133,11 @@ void JobDeletion::start_confirmation(const OperationPointer& operation) {
   const std::vector<NodeId> machine_ids = context_.environment.roster->list_ids();
   operation->configuration = context_.environment.configuration;
   operation->unconfirmed_ids.insert(machine_ids.begin(), machine_ids.end());
-  gather_confirmations(operation, machine_ids);
+  holders_.list_absent_machines([=, this](std::optional<std::vector<AbsentMachine>> machines) {
+    if (!machines) return operation->callback(create_unavailable_error(context_));
+    operation->absent_machines = std::move(*machines);
+    gather_confirmations(operation, machine_ids);
+  });
 }
 
 void JobDeletion::gather_confirmations(const OperationPointer& operation,
@@ -153,11 +169,10 @@ void JobDeletion::count_confirmations(const OperationPointer& operation,
         !covers_all_jobs ||
         (digest == context_.replica.get_index().get_deletion_digest() &&
          (!message.has_deletion_digest() || digest == message.deletion_digest()));
-    if (message.has_succeeded() && has_tombstones &&
-        std::ranges::none_of(message.file_job_ids(), is_covered)) {
-      operation->unconfirmed_ids.erase(machine_id);
-    }
-    const bool is_pending = operation->unconfirmed_ids.contains(machine_id);
+    const bool has_erased = message.has_succeeded() && has_tombstones &&
+                            std::ranges::none_of(message.file_job_ids(), is_covered);
+    if (has_erased && !message.has_corrupt_files()) operation->unconfirmed_ids.erase(machine_id);
+    const bool is_pending = !has_erased && operation->unconfirmed_ids.contains(machine_id);
     has_pending_machine |= is_pending;
     if (is_pending || (covers_all_jobs && message.has_deletion_digest()))
       target_ids.push_back(machine_id);
@@ -171,14 +186,33 @@ void JobDeletion::count_confirmations(const OperationPointer& operation,
   }
   if (covers_all_jobs && !digest && operation->unconfirmed_ids.contains(environment.node_id))
     return operation->callback(create_unavailable_error(context_));
-  Deletion deletion{std::move(operation->is_deleted)};
-  for (const NodeId id : operation->unconfirmed_ids) {
+  finish_deletion(*operation);
+}
+
+void JobDeletion::finish_deletion(Operation& operation) const {
+  Deletion deletion{std::move(operation.is_deleted)};
+  for (const NodeId id : operation.unconfirmed_ids) {
     record_probe("deletion_unconfirmed_machine");
-    (operation->configuration->contains(id) ? deletion.unconfirmed_node_ids
-                                            : deletion.unconfirmed_worker_ids)
+    (operation.configuration->contains(id) ? deletion.unconfirmed_node_ids
+                                           : deletion.unconfirmed_worker_ids)
         .push_back(id);
   }
-  operation->callback(std::move(deletion));
+  std::erase_if(operation.absent_machines,
+                [](const AbsentMachine& machine) { return machine.jobs.is_empty(); });
+  std::vector<std::int64_t>& times_us = operation.submission_times_us;
+  std::ranges::sort(times_us);
+  if (operation.ids.empty() && !operation.absent_machines.empty())
+    times_us = context_.replica.get_index().list_deleted_submission_times();
+  for (const AbsentMachine& machine : operation.absent_machines) {
+    const auto time_us = std::ranges::lower_bound(times_us, machine.jobs.min_time_us);
+    if (time_us == times_us.end() || *time_us > machine.jobs.max_time_us) continue;
+    record_probe("deletion_names_absent_machine");
+    (machine.is_worker ? deletion.unconfirmed_worker_ids : deletion.unconfirmed_node_ids)
+        .push_back(machine.id);
+  }
+  std::ranges::sort(deletion.unconfirmed_node_ids);
+  std::ranges::sort(deletion.unconfirmed_worker_ids);
+  operation.callback(std::move(deletion));
 }
 
 bool JobDeletion::is_job_deleted(const std::string& job_id) const {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/external_holders.h"
 #include "cluster/job_listing.h"
 #include "jobs/search_service.h"
 #include "runtime/configuration.h"
@@ -25,7 +26,7 @@ void answer_erasure_request(MemberService& members, wire::ErasureReply message,
 class JobDeletion {
  public:
   JobDeletion(RecordContext context, Replicator& replicator, const JobListing& listing,
-              MemberService& members);
+              ExternalHolders& holders, MemberService& members);
 
   // See JobAccess::delete_jobs.
   void delete_jobs(std::vector<JobId> ids, std::size_t max_bytes,
@@ -42,10 +43,12 @@ class JobDeletion {
     ServiceCallback<Deletion> callback;
     std::vector<bool> is_deleted{};  // For a prefix of `ids`.
     std::set<JobId> deleted_ids{};
+    std::vector<std::int64_t> submission_times_us{};  // Of deleted_ids.
     wire::ErasureRequest request{};
-    ConfigurationPointer configuration{};       // At the start of the confirmation.
-    std::set<NodeId> unconfirmed_ids{};         // Of nodes and workers.
-    std::optional<TimePoint> retry_deadline{};  // From the end of the first round.
+    ConfigurationPointer configuration{};          // At the start of the confirmation.
+    std::set<NodeId> unconfirmed_ids{};            // Of nodes and workers.
+    std::vector<AbsentMachine> absent_machines{};  // Outside the roster of unconfirmed_ids.
+    std::optional<TimePoint> retry_deadline{};     // From the end of the first round.
   };
   using OperationPointer = std::shared_ptr<Operation>;
 
@@ -53,12 +56,14 @@ class JobDeletion {
   void start_confirmation(const OperationPointer& operation);
   void gather_confirmations(const OperationPointer& operation, std::vector<NodeId> target_ids);
   void count_confirmations(const OperationPointer& operation, const GatherReplies& replies);
+  void finish_deletion(Operation& operation) const;
   void remove_deleted_files();
   [[nodiscard]] bool is_job_deleted(const std::string& job_id) const;
 
   RecordContext context_;
   Replicator& replicator_;
   const JobListing& listing_;
+  ExternalHolders& holders_;
   MemberService& members_;
   bool may_have_deleted_files_ = true;
   bool is_removing_files_ = false;

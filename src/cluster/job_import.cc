@@ -82,7 +82,7 @@ void JobImport::plan_pass(const OperationPointer& operation,
   }
   if (!operation->results.empty()) return check_nodes(operation);
   if (!operation->first_records.empty() || !operation->other_records.empty())
-    return claim_records(operation);
+    return claim_first_records(operation);
   operation->callback(static_cast<std::size_t>(
       std::ranges::count_if(operation->records, [this](const Record& record) {
         return !record->summary.is_solution_record && !context_.replica.is_job_deleted(record->id);
@@ -116,7 +116,7 @@ void JobImport::check_nodes(const OperationPointer& operation) {
       return replies.contains(node) &&
              parse_message<wire::ImportCheckReply>(replies.at(node).payload).is_accepted();
     });
-    if (node_ids.empty()) return claim_records(operation);
+    if (node_ids.empty()) return claim_results(operation);
     if (environment.clock->get_time() < operation->check_deadline) {
       return context_.timers.run_after(kImportCheckRetryDelay,
                                        [this, operation] { read_stored_records(operation); });
@@ -130,11 +130,28 @@ void JobImport::check_nodes(const OperationPointer& operation) {
 }
 
 // Two results of one job would quarantine it. Their claims hold only digests, because no tombstone
-// replaces them.
-void JobImport::claim_records(const OperationPointer& operation) {
+// replaces them. They precede the other claims, which add their jobs even if this import is
+// refused.
+void JobImport::claim_results(const OperationPointer& operation) {
+  std::vector<Record> digests;
+  for (const Record& result : operation->results)
+    digests.push_back(create_result_digest_record(*result));
+  claims_.claim_records(digests, [=, this](const std::optional<std::vector<Record>>& chosen) {
+    if (!chosen) return operation->callback(create_unavailable_error(context_));
+    for (std::size_t index = 0; index < digests.size(); ++index) {
+      if ((*chosen)[index]->version == digests[index]->version) continue;
+      record_probe("import_result_claim_lost");
+      return reject_import(operation,
+                           fmt::format("job {} takes another result from an earlier import; repeat "
+                                       "that import if it has failed",
+                                       format_job_id(operation->results[index]->id)));
+    }
+    claim_first_records(operation);
+  });
+}
+
+void JobImport::claim_first_records(const OperationPointer& operation) {
   const auto claim = [this, operation](std::vector<Record> records) {
-    for (const Record& result : operation->results)
-      records.push_back(create_result_digest_record(*result));
     claims_.claim_records(std::move(records), [=, this](std::optional<std::vector<Record>> chosen) {
       if (!chosen) return operation->callback(create_unavailable_error(context_));
       write_records(operation, std::move(*chosen));
@@ -143,20 +160,9 @@ void JobImport::claim_records(const OperationPointer& operation) {
   assignments_.assign_first_drivers(operation->first_records, claim);
 }
 
-// `chosen_records` ends with one digest record per element of `results`.
 void JobImport::write_records(const OperationPointer& operation,
                               std::vector<Record> chosen_records) {
-  auto record = chosen_records.end() - std::ssize(operation->results);
-  for (const Record& result : operation->results) {
-    if ((*record)->version != create_result_digest_record(*result)->version) {
-      record_probe("import_result_claim_lost");
-      return reject_import(operation,
-                           fmt::format("job {} takes another result from an earlier import; repeat "
-                                       "that import if it has failed",
-                                       format_job_id(result->id)));
-    }
-    *record++ = result;
-  }
+  std::ranges::copy(operation->results, std::back_inserter(chosen_records));
   std::ranges::copy(operation->other_records, std::back_inserter(chosen_records));
   replicator_.write_records(chosen_records, {}, [this, operation](const auto& committed) {
     // This saves the next plan the comparison of their results.

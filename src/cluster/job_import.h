@@ -47,7 +47,8 @@ class JobImport {
   void plan_pass(const OperationPointer& operation,
                  const std::optional<std::vector<Record>>& committed_records);
   void check_nodes(const OperationPointer& operation);
-  void claim_records(const OperationPointer& operation);
+  void claim_results(const OperationPointer& operation);
+  void claim_first_records(const OperationPointer& operation);
   void write_records(const OperationPointer& operation, std::vector<Record> chosen_records);
 
   void reject_for_node(const OperationPointer& operation, NodeId node);

@@ -54,13 +54,15 @@ class ReplicatedJobService final : public JobService {
         anti_entropy_(context_, membership_),
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
-        scheduler_(context_, membership_, replicator_, assignments_, create_search, validator),
+        holders_(context_, replicator_),
+        scheduler_(context_, membership_, replicator_, assignments_, create_search, validator,
+                   std::bind_front(&ExternalHolders::handle_allocation, &holders_)),
         admission_(context_, replicator_, assignments_, scheduler_),
         resizer_(context_, membership_, replicator_, admission_.get_claims().get_promises(),
                  scheduler_),
         reader_(context_, replicator_, scheduler_),
         listing_(context_, replicator_, reader_),
-        deletion_(context_, replicator_, listing_, scheduler_.get_members()) {}
+        deletion_(context_, replicator_, listing_, holders_, scheduler_.get_members()) {}
 
   void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                    ServiceCallback<std::vector<Job>> callback) override {
@@ -177,6 +179,10 @@ class ReplicatedJobService final : public JobService {
     deletion_.delete_jobs(parse_job_ids(job_ids), max_bytes, std::move(callback));
   }
 
+  void forget_absent_machines(ServiceCallback<std::monostate> callback) override {
+    holders_.forget_absent_machines(callback);
+  }
+
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
     listing_.export_records(/*owner=*/"", cursor, max_bytes, callback);
@@ -260,6 +266,7 @@ class ReplicatedJobService final : public JobService {
  private:
   void observe_record(const Record& record) {
     if (record->id == kConfigurationRecordId) return resizer_.observe_record(*record);
+    if (record->id == kHolderRecordId) return holders_.observe_record(record);
     abandoned_claims_.observe_record(*record);
     scheduler_.observe_record(record, std::nullopt);
   }
@@ -279,6 +286,7 @@ class ReplicatedJobService final : public JobService {
     membership_.add_capacities(replica_.get_capacities());
     replica_.write_capacities(membership_.get_capacities());
     scheduler_.handle_view_update();
+    holders_.handle_view_update();
   }
 
   // Returns a callback that passes a failure to `callback`, and records to `on_records`.
@@ -338,6 +346,7 @@ class ReplicatedJobService final : public JobService {
   AntiEntropy anti_entropy_;
   Replicator replicator_;
   Assignments assignments_;
+  ExternalHolders holders_;
   Scheduler scheduler_;
   Admission admission_;
   Resizer resizer_;

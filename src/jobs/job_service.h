@@ -80,7 +80,8 @@ enum class CancellationScope : std::uint8_t {
 
 struct Deletion {
   std::vector<bool> is_deleted;  // One per requested ID; false for an unknown job.
-  // The machines whose files may still hold the jobs. Both are ascending.
+  // The machines whose files may still hold the jobs, also removed or absent ones. Both are
+  // ascending.
   std::vector<NodeId> unconfirmed_node_ids{};
   std::vector<NodeId> unconfirmed_worker_ids{};
 };
@@ -213,6 +214,10 @@ class JobService : public JobAccess {
   // The last step of an import: merges `records` on a majority as a driver's, without any check.
   virtual void write_records(std::vector<Record> records,
                              ServiceCallback<std::monostate> callback) = 0;
+
+  // Stores on a majority that no removed node and no absent worker has a file any more, so that
+  // later deletions do not name them.
+  virtual void forget_absent_machines(ServiceCallback<std::monostate> callback) = 0;
 
   // Stores on a majority that the tokens with these digests are revoked forever. Idempotent.
   virtual void revoke_tokens(const std::vector<std::string>& token_digests,

@@ -9,6 +9,7 @@
 
 #include "base/count.h"
 #include "base/errors.h"
+#include "jobs/holder_record.h"
 #include "jobs/job_record.h"
 #include "jobs/tombstone.h"
 #include "puzzle/canonical_form.h"
@@ -144,6 +145,7 @@ void validate_metadata(const StoredRecord& record) {
                     "the solution record has no solution, or the ID of another job");
   // A malformed ID in a request is looked up as this one.
   require_condition(record.id != JobId{}, "the ID is zero");
+  require_condition(record.id != kHolderRecordId, "the ID is that of the holder record");
 }
 
 }  // namespace

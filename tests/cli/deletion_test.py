@@ -3,9 +3,11 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
+import time
 import tomllib
 
 from support import (
@@ -57,6 +59,7 @@ class DeletionTest(CommandTest):
         log = self.enterContext(self.write_file("worker/log", "").open("w"))
         worker = subprocess.Popen(map(str, command), env=self.environment, stderr=log)
         self.addCleanup(self.enterContext(worker).kill)
+        return worker
 
     def test_tag_leaves_every_file_and_no_backup_revives_it(self):
         path = self.write_marked_puzzle(HUARONG_DAO)
@@ -101,6 +104,39 @@ class DeletionTest(CommandTest):
         self.run_cluster("up", *NODE_RESOURCES)
         self.assertEqual(self.list_remains(job["id"]), [])
         self.run_neroli("delete", job["id"])
+
+    def test_command_names_a_departed_worker_until_it_is_forgotten(self):
+        worker = self.start_worker()
+        path = self.write_marked_puzzle(LARGE_PUZZLE)
+        [job] = self.run_json("submit", path, "--representation", "positions")
+        wait_until(lambda: "worker/" in "".join(self.list_files(job)), "the worker has a file")
+        worker.kill()
+        [other_job] = self.run_json("solve", PARKING, "--config", self.config)
+        wait_until(
+            lambda: not self.run_neroli("delete", other_job["id"], expected_status=None).returncode,
+            "the worker is unlisted, and is not named for a job that it has not had",
+        )
+        time.sleep(2)  # Each node takes the roster from a heartbeat.
+        process = self.run_neroli("delete", job["id"], expected_status=1)
+        self.assertIn("not confirmed by worker", process.stderr)
+        shutil.rmtree(self.directory / "worker")
+        self.run_neroli("delete", "--forget-absent")
+        self.run_neroli("delete", job["id"])
+
+    def test_command_names_a_node_until_its_corrupt_files_are_removed(self):
+        path = self.write_marked_puzzle(HUARONG_DAO)
+        [job] = self.run_json("solve", path, "--config", self.config)
+        self.run_cluster("down")
+        [store_path] = self.directory.glob("main/**/node-1/jobs.db")
+        with store_path.open("r+b") as store:
+            store.write(bytes(100))
+        self.run_cluster("up", *NODE_RESOURCES)
+        process = self.run_neroli("delete", job["id"], expected_status=1)
+        self.assertIn("not confirmed by node 1,", process.stderr)
+        for corrupt_path in store_path.parent.glob("*.corrupt*"):
+            corrupt_path.unlink()
+        self.run_neroli("delete", job["id"])
+        self.assertEqual(self.list_remains(), [])
 
     def list_files(self, job):
         return [path for path in self.list_remains(job["id"]) if job["id"] in path]

@@ -191,6 +191,25 @@ TEST_F(ClaimsTest, ConcurrentImportsOfDifferentResultsQuarantineNoJob) {
   }
 }
 
+TEST_F(ClaimsTest, ImportThatLosesTheClaimOfAResultAddsNoOtherJob) {
+  get_value(import_record(0, create_other_record(RecordState::kCancelled)));
+  cluster_->simulator.run_for(100ms);
+  drop_records(*cluster_, {id_}, {.spares_sender = false});
+  ASSERT_EQ(get_error(import_record(0, create_other_record(RecordState::kComplete))),
+            ServiceErrorCode::kUnavailable);
+  cluster_->simulator.get_network().set_message_hook(nullptr);
+  stored::JobRecord fields;
+  fields.set_id(std::string(sizeof(JobId), 'i'));
+  const std::vector records{encode_record(fields, RecordState::kCancelled),
+                            create_other_record(RecordState::kComplete, /*position_count=*/2)};
+  EXPECT_EQ(get_error(cluster_->call_service<std::size_t>(1, &JobService::import_records, records)),
+            ServiceErrorCode::kInvalidArgument);
+  cluster_->simulator.run_for(20s);
+  EXPECT_EQ(get_error(cluster_->get_job(2, format_job_id(records[0]->id))),
+            ServiceErrorCode::kNotFound);
+  get_value(import_record(2, create_other_record(RecordState::kComplete)));
+}
+
 TEST_F(ClaimsTest, RefusedImportOfASolutionHidesNoConfirmedOne) {
   get_value(import_record(0, create_other_record(RecordState::kCancelled)));
   const auto create_solution = [this](const char* path) {

@@ -157,6 +157,20 @@ TEST(DeletionTest, NodeWithAnOldDiskErasesBeforeItIsHealthy) {
   EXPECT_EQ(get_error(cluster.get_job(2, job.id)), ServiceErrorCode::kDeleted);
 }
 
+TEST(DeletionTest, NamesANodeUntilItsCorruptFilesAreRemoved) {
+  TestCluster cluster(3);
+  const Job job = cluster.solve_job(0, "small secret");
+  cluster.get_store(2).corrupt_store();
+  cluster.simulator.run_for(5s);
+  cluster.wait_until_healthy();
+  for (const NodeId node : {0, 2}) {
+    EXPECT_THAT(list_unconfirmed_nodes(cluster, node, {job.id}), ElementsAre(2));
+    EXPECT_THAT(list_unconfirmed_nodes(cluster, node, {}), ElementsAre(2));
+  }
+  cluster.get_store(2).remove_corrupt_files();
+  EXPECT_THAT(list_unconfirmed_nodes(cluster, 0, {}), IsEmpty());
+}
+
 TEST(DeletionTest, NodeThatCannotStoreTheTombstoneShowsNothingOfTheJob) {
   for (const bool misses_tombstone : {false, true}) {
     SCOPED_TRACE(misses_tombstone);

@@ -19,6 +19,8 @@ class MemoryRecordStore final : public RecordStore {
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   // Every access by a node throws CorruptDataError until salvage_files, which saves no record.
   void corrupt_store() { is_corrupt_ = true; }
+  // Deletes the files that salvage_files has set aside.
+  void remove_corrupt_files() { has_corrupt_files_ = false; }
   // Loses the note, as a reboot of the host does.
   void erase_note() { note_.bytes.clear(); }
   // Leaves the store as release 0.3.0 would have written it.

@@ -89,6 +89,27 @@ TEST_F(ResizeTest, MoveToNewNodesKeepsResultsTombstonesAndRevocations) {
   EXPECT_EQ(cluster_->searches.size(), 4) << "the result is reused";
 }
 
+TEST_F(ResizeTest, DeletionOfAnEarlierJobNamesTheRemovedNodesUntilTheyAreForgotten) {
+  start_cluster(5, 0);
+  const Job earlier = cluster_->solve_job(0, "earlier");
+  ASSERT_TRUE(resize_cluster({0, 1, 2}));
+  cluster_->simulator.run_for(5s);
+  const auto list_unconfirmed_nodes = [&](const std::vector<std::string>& job_ids) {
+    return get_value(
+               cluster_->call_service<Deletion>(1, &JobService::delete_jobs, job_ids, SIZE_MAX))
+        .unconfirmed_node_ids;
+  };
+  EXPECT_THAT(list_unconfirmed_nodes({cluster_->solve_job(0, "later").id}), ElementsAre());
+  EXPECT_THAT(list_unconfirmed_nodes({}), ElementsAre());
+  EXPECT_THAT(list_unconfirmed_nodes({earlier.id}), ElementsAre(3, 4));
+  for (const NodeId node : {0, 1, 2}) cluster_->simulator.restart_node(node);
+  cluster_->wait_until_healthy();
+  EXPECT_THAT(list_unconfirmed_nodes({}), ElementsAre(3, 4));
+  get_value(cluster_->call_service<std::monostate>(2, &JobService::forget_absent_machines));
+  cluster_->simulator.run_for(5s);
+  EXPECT_THAT(list_unconfirmed_nodes({earlier.id}), ElementsAre());
+}
+
 TEST_F(ResizeTest, RecordOfTheLeavingNodesReachesAMajorityOfTheStayingOnes) {
   start_cluster(5, 0);
   simulation::SimulatedNetwork& network = cluster_->simulator.get_network();

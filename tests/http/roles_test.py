@@ -35,6 +35,7 @@ ROUTES = {
     "POST /v1/records": ({"records": []}, 403, 403, 403, 200),
     "POST /v1/cluster/recover": ({"without": [2]}, 403, 403, 403, 200),
     "POST /v1/cluster/revocations": ({"token_digests": [UNKNOWN_ID]}, 403, 403, 403, 200),
+    "POST /v1/cluster/forget-absent": (None, 403, 403, 403, 200),
     "GET /v1/cluster/configuration": (None, 403, 403, 403, 200),
     "POST /v1/cluster/configuration": ({"epoch": 0, "nodes": []}, 403, 403, 403, 400),
     "GET /v1/cluster": (None, 200, 200, 200, 200),

@@ -27,6 +27,14 @@ void record_confirmations(Cluster& cluster, const Deletion& deletion,
     if (!std::ranges::binary_search(deletion.unconfirmed_node_ids, id))
       job.confirmations[id] = {boot_ids[id], request_time};
   }
+  for (NodeId id = cluster.get_node_count();
+       deletion.unconfirmed_worker_ids.empty() && id < cluster.simulator.get_node_count(); ++id) {
+    for (const auto& [name, bytes] : cluster.simulator.get_disk(id).take_snapshot()) {
+      cluster.expect_true(!name.starts_with(job.id),
+                          "deletion: worker {} is not named, but has a position file of {}", id,
+                          job.submission.name);
+    }
+  }
   check_erasure(cluster, job);
 }
 

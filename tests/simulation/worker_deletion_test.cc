@@ -23,12 +23,12 @@ class WorkerDeletionTest : public testing::TestWithParam<WorkerAbsence> {
   }
 
   // Returns once the worker is unlisted.
-  void start_absence() {
+  void start_absence(bool has_file = true) {
     if (GetParam() == WorkerAbsence::kCrash) job_.simulator.crash_node(kAbsentWorkerId);
     if (GetParam() == WorkerAbsence::kPause) job_.simulator.pause_node(kAbsentWorkerId);
     if (GetParam() == WorkerAbsence::kPartition) job_.network.partition_nodes({kAbsentWorkerId});
     ASSERT_TRUE(job_.simulator.run_until([this] { return !is_worker_listed(); }, 20s));
-    ASSERT_TRUE(has_worker_file());
+    ASSERT_EQ(has_worker_file(), has_file);
   }
 
   // Returns once the worker is listed.
@@ -37,6 +37,14 @@ class WorkerDeletionTest : public testing::TestWithParam<WorkerAbsence> {
     job_.simulator.resume_node(kAbsentWorkerId);
     job_.network.heal_links();
     ASSERT_TRUE(job_.simulator.run_until([this] { return is_worker_listed(); }, 20s));
+  }
+
+  Deletion delete_jobs(const std::vector<std::string>& job_ids) {
+    std::optional<ServiceResult<Deletion>> deletion;
+    job_.cluster.get_service(0).delete_jobs(job_ids, SIZE_MAX,
+                                            [&](const auto& result) { deletion = result; });
+    job_.simulator.run_until([&] { return deletion.has_value(); }, 20s);
+    return std::get<Deletion>(deletion.value());
   }
 
   bool is_worker_listed() {
@@ -54,14 +62,31 @@ class WorkerDeletionTest : public testing::TestWithParam<WorkerAbsence> {
 
 TEST_P(WorkerDeletionTest, WorkerErasesTheFilesBeforeItIsListedAgain) {
   start_absence();
-  std::optional<ServiceResult<Deletion>> deletion;
-  job_.cluster.get_service(0).delete_jobs({id_}, SIZE_MAX,
-                                          [&](const auto& result) { deletion = result; });
-  ASSERT_TRUE(job_.simulator.run_until([&] { return deletion.has_value(); }, 20s));
-  EXPECT_THAT(std::get<Deletion>(deletion.value()).is_deleted, testing::ElementsAre(true));
+  const Deletion deletion = delete_jobs({id_});
+  EXPECT_THAT(deletion.is_deleted, testing::ElementsAre(true));
   ASSERT_TRUE(has_worker_file());
+  EXPECT_THAT(deletion.unconfirmed_worker_ids, testing::ElementsAre(kAbsentWorkerId));
+  EXPECT_THAT(delete_jobs({}).unconfirmed_worker_ids, testing::ElementsAre(kAbsentWorkerId));
   end_absence();
   EXPECT_FALSE(has_worker_file());
+  EXPECT_THAT(delete_jobs({}).unconfirmed_worker_ids, testing::IsEmpty());
+}
+
+TEST_P(WorkerDeletionTest, AbsentWorkerIsNamedAfterARestartOfAllNodesUntilItIsForgotten) {
+  start_absence();
+  for (NodeId node = 0; node < kAbsentWorkerId; ++node) job_.simulator.restart_node(node);
+  job_.simulator.run_for(10s);
+  EXPECT_THAT(delete_jobs({id_}).unconfirmed_worker_ids, testing::ElementsAre(kAbsentWorkerId));
+  job_.cluster.get_service(1).forget_absent_machines([](const auto&) {});
+  job_.simulator.run_for(2s);
+  EXPECT_THAT(delete_jobs({id_}).unconfirmed_worker_ids, testing::IsEmpty());
+}
+
+TEST_P(WorkerDeletionTest, WorkerThatLeavesAfterTheRemovalOfItsFilesIsNotNamed) {
+  job_.verify_result(0);
+  job_.simulator.run_for(10s);
+  start_absence(/*has_file=*/false);
+  EXPECT_THAT(delete_jobs({id_}).unconfirmed_worker_ids, testing::IsEmpty());
 }
 
 TEST_P(WorkerDeletionTest, WorkerWithFilesOfAnUndeletedJobIsListedAgain) {

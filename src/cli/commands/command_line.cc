@@ -504,6 +504,9 @@ class CommandLineParser {
     deletion.add_option("ID", options_.job_ids, "Job IDs or unique prefixes")
         ->check(check_utf8)
         ->excludes(tag_option);
+    deletion.add_flag(
+        "--forget-absent", options_.forgets_absent_machines,
+        "State that the data directories of all removed nodes and absent workers are erased");
     add_json_flag(deletion);
     for (CLI::App* app : {&status, &result}) {
       app->add_option("ID", options_.job_id, "The job ID or a unique prefix")->required();

@@ -54,7 +54,9 @@ class DeletionReport {
     if (names.empty()) return exit_status_;
     print_error(
         fmt::format("the deletion is permanent, but not confirmed by {}, whose files may still "
-                    "hold the jobs; repeat the command once the cluster reaches every machine",
+                    "hold the jobs; repeat the command once the cluster reaches every machine and "
+                    "no node has *.corrupt files. If a machine has left for good, erase its data "
+                    "directory, and add --forget-absent",
                     fmt::join(names, ", ")));
     return std::max(exit_status_, ExitStatus::kFailure);
   }
@@ -78,15 +80,17 @@ std::vector<Json> list_tagged_jobs(client::JobClient& client, const std::string&
 
 ExitStatus run_delete(const Options& options) {
   const bool has_tag = !options.tag.empty();
-  if (!has_tag && options.job_ids.empty()) throw InputError("pass job IDs or --tag (see --help)");
+  if (!has_tag && options.job_ids.empty() && !options.forgets_absent_machines)
+    throw InputError("pass job IDs or --tag (see --help)");
   client::JobClient client = connect_to_cluster(options);
+  if (options.forgets_absent_machines) client.forget_absent_machines();
   const std::vector<Json> job_ids =
       has_tag ? list_tagged_jobs(client, options.tag)
               : std::vector<Json>(options.job_ids.begin(), options.job_ids.end());
   DeletionReport report(options);
   if (!job_ids.empty()) report.add_reply(job_ids, client.delete_jobs(job_ids));
   // The jobs that an earlier command has deleted no longer have the tag.
-  if (has_tag) report.add_reply({}, client.delete_jobs({}));
+  if (options.job_ids.empty()) report.add_reply({}, client.delete_jobs({}));
   if (job_ids.empty()) report.print_json_line(Json::object());
   return report.print_summary();
 }

@@ -107,6 +107,7 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   byte_count_ += bucket.count_allocated_bytes();
   entry.is_name_truncated = entry.name_size < summary.name.size();
   entry.submitted_at_us = record.submitted_at_us;
+  last_submitted_at_us_ = std::max(last_submitted_at_us_, record.submitted_at_us);
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
   const std::size_t record_size =
@@ -157,6 +158,24 @@ std::size_t RecordIndex::get_record_size(const JobId& id) const {
 std::size_t RecordIndex::get_puzzle_size(const JobId& id) const {
   const Entry* const entry = find_entry(id);
   return entry == nullptr ? 0 : std::size_t{entry->record_size} * entry->puzzle_share / 256;
+}
+
+std::optional<std::int64_t> RecordIndex::find_submission_time(const JobId& id) const {
+  const Entry* const entry = find_entry(id);
+  if (entry == nullptr || entry->version.state == RecordState::kAbsent) return std::nullopt;
+  return entry->submitted_at_us;
+}
+
+std::vector<std::int64_t> RecordIndex::list_deleted_submission_times() const {
+  std::vector<std::int64_t> times_us;
+  for (const Bucket& bucket : buckets_) {
+    for (const Entry& entry : bucket.entries) {
+      if (entry.version.state == RecordState::kDeleted && !entry.is_solution_record)
+        times_us.push_back(entry.submitted_at_us);
+    }
+  }
+  std::ranges::sort(times_us);
+  return times_us;
 }
 
 std::size_t RecordIndex::get_move_count(const JobId& id) const {

@@ -35,6 +35,11 @@ class RecordIndex {
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
   // Returns the part of that size that is the puzzle, rounded down by less than 1% of the record.
   [[nodiscard]] std::size_t get_puzzle_size(const JobId& id) const;
+  // Returns std::nullopt unless the job has a record. Both times are Unix microseconds.
+  [[nodiscard]] std::optional<std::int64_t> find_submission_time(const JobId& id) const;
+  [[nodiscard]] std::int64_t get_last_submission_time() const { return last_submitted_at_us_; }
+  // Returns the submission times of all tombstones, ascending. It visits every entry.
+  [[nodiscard]] std::vector<std::int64_t> list_deleted_submission_times() const;
   // Returns the length of the solution of a complete record, or 0.
   [[nodiscard]] std::size_t get_move_count(const JobId& id) const;
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
@@ -115,6 +120,7 @@ class RecordIndex {
   std::uint64_t root_digest_ = 0;
   std::uint64_t job_id_digest_ = 0;
   std::uint64_t deletion_digest_ = 0;
+  std::int64_t last_submitted_at_us_ = 0;
   std::size_t quarantined_count_ = 0;
   bool has_quarantine_ = false;
   bool has_tombstone_ = false;

@@ -320,6 +320,13 @@ void Replica::update_metrics() {
   metrics_.quarantined_job_count = index_.get_quarantined_count();
 }
 
+void Replica::find_corrupt_files(const std::function<void(bool)>& callback) {
+  if (!has_corrupt_store_) return callback(false);
+  store_queue_.submit_work(
+      StoreAccess::kRead, [](RecordStore& store) { return store.has_corrupt_files(); },
+      [callback](std::optional<bool> has_files) { callback(has_files.value_or(true)); });
+}
+
 void Replica::read_records(const std::vector<JobId>& ids, RecordsCallback callback) {
   std::vector<VersionedId> entries;
   entries.reserve(ids.size());

@@ -70,6 +70,8 @@ class Replica {
   [[nodiscard]] bool is_empty() const;
   // True if the last load has found a damaged store that this node has set aside.
   [[nodiscard]] bool has_corrupt_store() const { return has_corrupt_store_; }
+  // Passes true unless such a store is known to be removed. The callback may run inside the call.
+  void find_corrupt_files(const std::function<void(bool)>& callback);
   // True if a boot record was synced under the current boot ID.
   [[nodiscard]] bool has_boot_record() const { return recorded_boot_id_ == get_boot_id(); }
   // True if another process has outranked the last boot record of this one.

@@ -35,7 +35,7 @@ constexpr Duration kSolutionDelay = milliseconds(50);
 
 Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
                      Assignments& assignments, const SearchServiceFactory& create_search,
-                     RecordValidator validator)
+                     RecordValidator validator, ShareServer::AllocationHandler on_allocation)
     : context_(context),
       membership_(membership),
       replicator_(replicator),
@@ -43,7 +43,7 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       validator_(validator),
       share_client_(context.environment, context.gatherer, membership,
                     [this] { request_driver_change_for_waiting_jobs(); }),
-      share_server_(context.environment, context.gatherer, membership),
+      share_server_(context.environment, context.gatherer, membership, std::move(on_allocation)),
       handover_(context, membership, replicator, assignments,
                 std::bind_front(&Scheduler::take_over_job, this)),
       search_(create_search(context.environment, context.gatherer, *this)) {

@@ -26,7 +26,7 @@ class Scheduler final : public SearchHost {
  public:
   Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
             Assignments& assignments, const SearchServiceFactory& create_search,
-            RecordValidator validator);
+            RecordValidator validator, ShareServer::AllocationHandler on_allocation);
 
   // Starts or stops the job's search as its highest known record demands. `submission_time` is set
   // on the node that accepts the job, unless the job has the record of another submission.

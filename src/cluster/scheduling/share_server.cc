@@ -96,6 +96,7 @@ void ShareServer::send_changed_shares() {
   publish_repaying_count();
   allocate_shares(claims, membership_.list_search_machines(),
                   std::bind_front(&Membership::get_machine_capacity, &membership_));
+  on_allocation_(claims);
 
   std::map<NodeId, wire::SchedulerRequest> messages;
   for (const ShareClaim* claim : claims) {

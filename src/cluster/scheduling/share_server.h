@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "cluster/membership/membership.h"
 #include "cluster/scheduling/share_policy.h"
@@ -13,8 +16,15 @@ namespace neroli {
 // ShareClients. It stores nothing, and does nothing on any other node.
 class ShareServer {
  public:
-  ShareServer(Environment& environment, Gatherer& gatherer, Membership& membership)
-      : environment_(environment), gatherer_(gatherer), membership_(membership) {}
+  // Receives the claims with their machines, after each allocation.
+  using AllocationHandler = std::function<void(const std::vector<ShareClaim*>&)>;
+
+  ShareServer(Environment& environment, Gatherer& gatherer, Membership& membership,
+              AllocationHandler on_allocation)
+      : environment_(environment),
+        gatherer_(gatherer),
+        membership_(membership),
+        on_allocation_(std::move(on_allocation)) {}
 
   void handle_view_update();
   void handle_requests(NodeId driver_id, const wire::ShareRequests& message);
@@ -42,6 +52,7 @@ class ShareServer {
   Environment& environment_;
   Gatherer& gatherer_;
   Membership& membership_;
+  AllocationHandler on_allocation_;
   Ballot ballot_;
   std::map<NodeId, Driver> drivers_;
   std::map<JobId, Entry> entries_;

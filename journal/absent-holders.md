@@ -1,0 +1,26 @@
+# Naming the machines that a deletion cannot reach
+
+**Problem.** A deletion asked the machines of the roster. A worker leaves that after 5 s of silence, and a removed node for good, so `delete` exited with 0
+while their disks held the job ([bug](bugs/deletion-confirmed-beside-copies.md)). The cluster must remember them, also through a restart of all nodes, without naming them for every job.
+
+**Decision.** One replicated record has a range of submission times per machine. A tombstone keeps that time, so a repeated `delete --tag`, which no longer knows its jobs, can use the record too.
+
+| option | why not |
+| --- | --- |
+| A removed node erases its own store. | One that is down never learns of its removal, and an automatic erasure destroys what may be the last copy after a mistaken resize. |
+| The coordinator notes a worker when it drops it. | Nobody drops a worker that dies during an outage of the nodes. |
+| A list of job IDs per worker | It grows with every lost worker of every job. Ranges can be combined without losing a job. |
+| Name every departed worker for every job. | With rented workers, nearly every deletion would fail. |
+| Commit the entry before the share is sent. | Each growth of a search would wait for two more rounds and a sync. |
+| Search a `*.corrupt` file for the job's ID. | The damage can have destroyed the ID and left the puzzle. |
+
+None of these was built. The cluster cannot see that a disk is gone, so the operator states it with `--forget-absent`.
+
+**A wrong guess.** The first poll of the workers had a timeout of 500 ms, and blocked the write of new grants. On a simulated disk with 200 ms per operation, the polls
+queued up and none was answered in time, so the entry stayed. Polls and writes now overlap, which `spec/external_holders.pml` (152 states) covers.
+
+**Cost.** A deletion takes one more round. The coordinator writes the record when a worker gets a new job, and when it has removed that job's files; a search waits for neither.
+
+**Limits.** A range also has the jobs between its ends, and a worker that leaves within about 2 s of a job's end can be named although it has no file. An entry is missed if the
+coordinator fails within the milliseconds of its write and the worker leaves before the next coordinator has the share, or if a cut-off coordinator's last write outranks its
+successor's only one. A new disk under a worker's old address clears the entry. Workers that left before the upgrade are unknown.
