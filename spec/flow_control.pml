@@ -3,7 +3,8 @@
  *
  * A member has one peer per stage, and may have one frame without credit on each link. A frame that
  * arrives in stage 0 can need relaying in stage 1. While its queues are full, a member produces
- * nothing, and withholds the credit of the stages before the last one that has queued frames.
+ * nothing, and withholds the credit of the stages before the last one that has queued frames. A
+ * frame for a member with smaller tasks can leave in parts, each of which needs credit.
  *
  * Properties: the queues are bounded, and the members never all wait for credit.
  */
@@ -28,7 +29,10 @@ byte queued_counts[8];
 inline serve_link(stage) {
   if
   :: queued_counts[LINK(_pid, stage)] > 0 && link_states[LINK(_pid, stage)] == has_credit ->
-    queued_counts[LINK(_pid, stage)]--;
+    if
+    :: queued_counts[LINK(_pid, stage)]--
+    :: skip /* Only a part leaves. */
+    fi;
     link_states[LINK(_pid, stage)] = in_transit
   :: link_states[PEER_LINK(stage)] == in_transit ->
     link_states[PEER_LINK(stage)] = uncredited;

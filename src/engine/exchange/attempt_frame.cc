@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/protocol/message_codec.h"
+#include "engine/protocol/routed_run.h"
 
 namespace neroli {
 
@@ -20,6 +21,35 @@ void count_routed_run_bytes(NodeId sender, const Frame& frame, std::uint64_t& by
   throw CorruptDataError(fmt::format("round={}: {} of {} routed run bytes of node {} have arrived",
                                      frame.trailer.round, byte_count,
                                      frame.trailer.routed_run_bytes, sender));
+}
+
+std::uint64_t count_unpacked_bytes(const Frame& frame) {
+  std::string_view routed_runs = frame.payload;
+  std::uint64_t byte_count = take_suffix(routed_runs, frame.trailer.summary_size).size();
+  visit_routed_runs(routed_runs, [&](const RoutedRunTrailer& trailer, std::string_view content) {
+    byte_count += count_unpacked_bytes(trailer, content);
+  });
+  return byte_count;
+}
+
+std::uint64_t count_credit_bytes(const Frame& frame) {
+  return frame.trailer.is_credited_unpacked != 0 ? count_unpacked_bytes(frame)
+                                                 : frame.payload.size();
+}
+
+std::optional<Frame> split_frame(Frame& frame, std::uint64_t max_bytes) {
+  std::string_view routed_runs = frame.payload;
+  take_suffix(routed_runs, frame.trailer.summary_size);
+  const std::string_view taken_runs = take_routed_runs(routed_runs, max_bytes);
+  if (routed_runs.empty()) return std::nullopt;
+  record_probe("engine.split_frame");
+  Frame part{frame.trailer, {}};
+  if (part.trailer.kind == FrameKind::kEndMarker) part.trailer.kind = FrameKind::kRoutedRuns;
+  part.trailer.routed_run_bytes -= routed_runs.size();
+  part.trailer.summary_size = 0;
+  append_to_frame(taken_runs, part.payload);
+  frame.payload.erase(routed_runs.size(), taken_runs.size());
+  return part;
 }
 
 std::string encode_frame(Frame frame) {

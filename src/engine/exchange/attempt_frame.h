@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -9,7 +10,7 @@
 
 namespace neroli {
 
-enum class FrameKind : std::uint16_t {
+enum class FrameKind : std::uint8_t {
   kRoutedRuns,  // A watermark can follow them: a RoundSummary with only sealed_slots.
   kEndMarker,   // Routed runs, then a RoundSummary. The sender's last frame of its round on this
                 // link.
@@ -30,7 +31,7 @@ constexpr bool has_routed_runs(FrameKind kind) {
 constexpr bool has_sequence_number(FrameKind kind) { return kind < FrameKind::kFailure; }
 
 // When the receiver acknowledges a frame, unless one of its own frames has done so.
-enum class AcknowledgementMode : std::uint16_t {
+enum class AcknowledgementMode : std::uint8_t {
   kPrompt,    // Within acknowledgement_interval.
   kDeferred,  // Within max_acknowledgement_delay.
 };
@@ -49,6 +50,8 @@ struct FrameTrailer {
       0;  // Those of the round on this link, up to and including this frame.
   FrameKind kind = FrameKind::kCredit;
   AcknowledgementMode acknowledgement_mode = AcknowledgementMode::kPrompt;
+  std::uint8_t task_size_class = 0;  // The bit width of the sender's MemoryPlan::task_bytes.
+  std::uint8_t is_credited_unpacked = 0;  // See count_credit_bytes.
   std::uint32_t summary_size = 0;
 };
 static_assert(sizeof(FrameTrailer) == 80);
@@ -71,6 +74,15 @@ void append_to_frame(std::string_view bytes, std::string& payload);
 // Adds the routed runs of `frame` to the link's `byte_count` of the round. Throws CorruptDataError
 // if the sender has counted differently.
 void count_routed_run_bytes(NodeId sender, const Frame& frame, std::uint64_t& byte_count);
+
+// Returns the size of the payload after decompression. Throws CorruptDataError.
+std::uint64_t count_unpacked_bytes(const Frame& frame);
+// Returns the credit that `frame` uses: that size with is_credited_unpacked, else the payload's.
+std::uint64_t count_credit_bytes(const Frame& frame);
+
+// Moves routed runs of `frame` to a frame that must precede it: those that fit in `max_bytes` when
+// they are unpacked, but at least one. Returns std::nullopt if that would leave `frame` no run.
+std::optional<Frame> split_frame(Frame& frame, std::uint64_t max_bytes);
 
 // Returns a message of type SearchMessageType::kAttemptFrame.
 std::string encode_frame(Frame frame);

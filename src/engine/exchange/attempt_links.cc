@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/probe.h"
@@ -15,6 +16,12 @@ constexpr int kChecksPerDeliveryTimeout = 5;
 // A network can forget the route of an idle link, and then take seconds for its next packet.
 constexpr Duration kOpenLinkDuration = std::chrono::seconds(10);
 constexpr Duration kLinkRequestInterval = std::chrono::seconds(5);
+// Any node has the memory for a frame of this size from a peer that has not heard from it.
+constexpr std::uint64_t kMaxFirstFrameBytes = std::uint64_t{1} << 20;
+
+std::uint8_t get_task_size_class(const MemoryPlan& memory) {
+  return static_cast<std::uint8_t>(std::bit_width(memory.task_bytes));
+}
 
 Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }
 
@@ -87,14 +94,26 @@ void AttemptLinks::send_frame(NodeId peer, Frame frame) {
   if (!link.queue.empty()) record_probe("engine.wait_for_credit");
 }
 
+bool AttemptLinks::must_fit_credit(const Link& link, const Frame& frame) const {
+  if (link.task_size_class > 0) return link.task_size_class < get_task_size_class(node_.memory);
+  return count_unpacked_bytes(frame) > kMaxFirstFrameBytes;
+}
+
 void AttemptLinks::transmit_queued_frames(NodeId peer, Link& link) {
-  for (; !link.queue.empty() && link.sent_bytes < link.send_limit; link.queue.pop_front()) {
-    const std::size_t size = link.queue.front().payload.size();
-    link.sent_bytes += size;
-    link.queued_bytes -= size;
-    queued_bytes_ -= size;
-    --queued_frame_count_;
-    transmit_frame(peer, link, std::move(link.queue.front()));
+  while (!link.queue.empty() && link.sent_bytes < link.send_limit) {
+    std::optional<Frame> frame;
+    if (Frame& next = link.queue.front(); must_fit_credit(link, next))
+      frame = split_frame(next, link.send_limit - link.sent_bytes);
+    if (!frame) {
+      frame = std::move(link.queue.front());
+      link.queue.pop_front();
+      --queued_frame_count_;
+    }
+    frame->trailer.is_credited_unpacked = must_fit_credit(link, *frame) ? 1 : 0;
+    link.sent_bytes += count_credit_bytes(*frame);
+    link.queued_bytes -= frame->payload.size();
+    queued_bytes_ -= frame->payload.size();
+    transmit_frame(peer, link, std::move(*frame));
   }
   watch_.set_awaited(peer, link.is_awaited());
 }
@@ -108,6 +127,7 @@ std::string AttemptLinks::encode_link_frame(Link& link, Frame frame) {
   frame.trailer.acknowledged_count = link.acknowledged_count;
   frame.trailer.delivered_count = link.received_frame_count;
   frame.trailer.credit_limit = link.advertised_limit;
+  frame.trailer.task_size_class = get_task_size_class(node_.memory);
   return encode_frame(std::move(frame));
 }
 
@@ -219,6 +239,7 @@ AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& fram
     if (!link.has_undelivered_frames()) link.undelivered_bytes = 0;
   }
   link.send_limit = std::max(link.send_limit, trailer.credit_limit);
+  link.task_size_class = trailer.task_size_class;
   transmit_queued_frames(peer, link);
   return {.is_new = is_new};
 }

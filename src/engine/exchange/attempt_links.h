@@ -35,7 +35,8 @@ class AttemptLinks {
   // Asks `peer` to open the link, unless this member has just done so or has too many open links.
   void request_link(const wire::MemberId& peer);
 
-  // Frames with routed runs wait, in order, for credit; the others leave at once.
+  // Frames with routed runs wait, in order, for credit; the others leave at once. A frame can hold
+  // a whole task's output, so a peer with smaller tasks gets it in parts that fit its credit.
   void send_frame(NodeId peer, Frame frame);
   struct Receipt {
     bool is_new = false;  // The frame is the next one of its link, and has not arrived before.
@@ -81,6 +82,7 @@ class AttemptLinks {
         : hedge_buffer(node.memory.hedge_bytes, node.tuning.min_hedge_timeout) {}
 
     BootId boot_id = 0;
+    std::uint8_t task_size_class = 0;  // The peer's, or 0 until one of its frames has arrived.
     std::uint64_t sent_frame_count = 0;
     std::uint64_t received_frame_count = 0;
     std::uint64_t direct_frame_count = 0;  // Those received without a relay, duplicates included.
@@ -122,6 +124,7 @@ class AttemptLinks {
   void hedge_frames(NodeId peer, Link& link);
   void schedule_acknowledgement_tick();
   void transmit_frame(NodeId peer, Link& link, Frame frame);
+  [[nodiscard]] bool must_fit_credit(const Link& link, const Frame& frame) const;
   void transmit_queued_frames(NodeId peer, Link& link);
   void send_probe(NodeId peer, Link& link);
   void schedule_delivery_check();

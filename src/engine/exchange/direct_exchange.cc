@@ -75,7 +75,7 @@ Slot DirectExchange::receive_frame(NodeId sender_id, const Frame& frame) {
     throw CorruptDataError(fmt::format("node {} is not a member", sender_id));
   const auto slot = static_cast<Slot>(member - state_.members().begin());
   Sender& sender = senders_[slot];
-  uncredited_bytes_[sender_id] += frame.payload.size();
+  uncredited_bytes_[sender_id] += count_credit_bytes(frame);
   count_routed_run_bytes(sender_id, frame, sender.received_bytes);
   update_sender(slot, sender);
   return slot;

@@ -233,7 +233,7 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
     throw CorruptDataError(fmt::format("round={}: unexpected frame from node {}", round_, sender));
   }
   Peer& peer = peers_.at(sender_slot->second);
-  peer.uncredited_bytes += frame.payload.size();
+  peer.uncredited_bytes += count_credit_bytes(frame);
 
   std::string_view payload = frame.payload;
   const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);

@@ -117,10 +117,14 @@ std::string compress_bit_sets(std::string_view bytes) {
   return frames;
 }
 
+std::size_t bound_decompressed_size(std::string_view frames) {
+  return ZSTD_findDecompressedSize(frames.data(), frames.size());
+}
+
 std::string decompress_bit_sets(std::string_view frames, std::size_t max_size) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
-  const std::size_t size = ZSTD_findDecompressedSize(frames.data(), frames.size());
+  const std::size_t size = bound_decompressed_size(frames);
   const std::size_t piece_count = count_bit_set_pieces(size, kBitSetPieceSize + 1);
   std::string content(size - piece_count <= max_size ? size : 0, 0);
   if (content.empty() || ZSTD_decompressDCtx(context.get(), content.data(), size, frames.data(),

@@ -15,6 +15,10 @@ namespace neroli {
 
 std::string compress_bit_sets(std::string_view bytes);
 
+// Returns the memory that decompress_bit_sets needs for its result, without decompressing. It is
+// huge if `frames` are malformed.
+std::size_t bound_decompressed_size(std::string_view frames);
+
 // Throws CorruptDataError, also if the result would be empty or exceed `max_size`.
 std::string decompress_bit_sets(std::string_view frames, std::size_t max_size);
 

@@ -1,6 +1,9 @@
 #include "engine/protocol/routed_run.h"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "engine/protocol/bit_set_compression.h"
 
@@ -9,20 +12,44 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMinUncompressedSize = 512;
+constexpr std::size_t kMaxCompressedGroupSize = std::size_t{1} << 20;
+// A group can be one record.
 constexpr std::size_t kMaxUncompressedSize = std::size_t{64} << 20;
 
 }  // namespace
 
+std::uint64_t count_unpacked_bytes(const RoutedRunTrailer& trailer, std::string_view content) {
+  if (trailer.role != kCompressedRole) return content.size() + sizeof(trailer);
+  return std::min(bound_decompressed_size(content), kMaxUncompressedSize);
+}
+
+std::string_view take_routed_runs(std::string_view& routed_runs, std::uint64_t max_bytes) {
+  const std::string_view all_runs = routed_runs;
+  std::uint64_t byte_count = 0;
+  for (std::string_view rest = routed_runs; !rest.empty(); routed_runs = rest) {
+    const auto trailer = take_trailer<RoutedRunTrailer>(rest);
+    byte_count += count_unpacked_bytes(trailer, take_suffix(rest, trailer.size));
+    if (byte_count > max_bytes && routed_runs.size() < all_runs.size()) break;
+  }
+  return all_runs.substr(routed_runs.size());
+}
+
 void compress_routed_runs(Slot destination, std::string& routed_runs) {
-  if (routed_runs.size() < kMinUncompressedSize || routed_runs.size() > kMaxUncompressedSize)
-    return;
-  std::string routed_run = compress_bit_sets(routed_runs);
-  const std::size_t size = routed_run.size();
-  append_trailer(routed_run,
-                 RoutedRunTrailer{static_cast<std::uint32_t>(size),
-                                  static_cast<std::uint16_t>(destination), kCompressedRole});
-  routed_run.shrink_to_fit();
-  routed_runs = std::move(routed_run);
+  if (routed_runs.size() < kMinUncompressedSize) return;
+  std::vector<std::string_view> groups;
+  for (std::string_view rest = routed_runs; !rest.empty();)
+    groups.push_back(take_routed_runs(rest, kMaxCompressedGroupSize));
+  std::string compressed_runs;
+  for (const std::string_view group : groups | std::views::reverse) {
+    const std::string content = compress_bit_sets(group);
+    compressed_runs.reserve(compressed_runs.size() + content.size() + sizeof(RoutedRunTrailer));
+    compressed_runs += content;
+    append_trailer(compressed_runs,
+                   RoutedRunTrailer{static_cast<std::uint32_t>(content.size()),
+                                    static_cast<std::uint16_t>(destination), kCompressedRole});
+  }
+  compressed_runs.shrink_to_fit();
+  routed_runs = std::move(compressed_runs);
 }
 
 void unpack_routed_run(const RoutedRunTrailer& trailer, std::string_view content,

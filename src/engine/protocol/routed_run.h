@@ -56,8 +56,16 @@ void visit_routed_runs(std::string_view routed_runs, const auto& visit) {
   }
 }
 
-// Replaces `routed runs` with one routed run in kCompressedRole, unless their size makes that
-// useless.
+// Returns the size of a routed run with its trailer, or about that of those inside it if it has
+// kCompressedRole.
+std::uint64_t count_unpacked_bytes(const RoutedRunTrailer& trailer, std::string_view content);
+
+// Removes and returns the last of `routed_runs`: those that fit in `max_bytes` when they are
+// unpacked, but at least one. Throws CorruptDataError.
+std::string_view take_routed_runs(std::string_view& routed_runs, std::uint64_t max_bytes);
+
+// Replaces `routed_runs` with routed runs in kCompressedRole, unless their size makes that useless.
+// Each has one of them or at most 1 MiB, so that a receiver with little memory can unpack it.
 void compress_routed_runs(Slot destination, std::string& routed_runs);
 
 using RoutedRunHandler = std::function<void(const RoutedRunTrailer&, std::string_view content)>;

@@ -33,6 +33,22 @@ TEST(RoutedRunTest, CompressedRoutedRunKeepsItsRunsAndRejectsADamagedFrame) {
   EXPECT_THROW(unpack_payloads(routed_runs), CorruptDataError);
 }
 
+TEST(RoutedRunTest, CompressesALargeOutputInBoundedGroups) {
+  std::string routed_runs;
+  for (char byte = 'a'; byte <= 'z'; ++byte) {
+    neroli::Run run;
+    run.append_chunk({7, 7}, std::string(200'000, byte), {1, 1});
+    append_routed_run(run, kCandidateRole, 3, kNextRoundTag, routed_runs);
+  }
+  const std::vector<std::string> expected_payloads = unpack_payloads(routed_runs);
+  compress_routed_runs(3, routed_runs);
+  EXPECT_EQ(unpack_payloads(routed_runs), expected_payloads);
+  visit_routed_runs(routed_runs, [](const RoutedRunTrailer& trailer, std::string_view content) {
+    EXPECT_EQ(trailer.role, kCompressedRole);
+    EXPECT_LE(count_unpacked_bytes(trailer, content), 1 << 20);
+  });
+}
+
 TEST(RoutedRunTest, TrailerDoesNotReallocateALargeRoutedRun) {
   neroli::Run run;
   run.append_chunk({7, 7}, std::string(2 << 20, 'a'), {1, 1});
