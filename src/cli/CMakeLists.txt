@@ -5,3 +5,4 @@ set_source_files_properties(cluster_attempts.cc commands/command_line.cc PROPERT
 
 add_executable(neroli commands/main.cc)
 target_link_libraries(neroli PRIVATE neroli_cli)
+target_compile_definitions(neroli PRIVATE $<$<CONFIG:Sanitize>:NEROLI_HAS_SANITIZER>)

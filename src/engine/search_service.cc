@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <new>
 #include <utility>
 
+#include "base/allocation_meter.h"
 #include "base/errors.h"
 #include "design/forecast/placement_count.h"
 #include "engine/driver/planned_stop.h"
@@ -110,8 +112,13 @@ class NodeSearchService : public SearchService {
       if (jobs_.at(job_id).has_used_share()) add_commit_deadline(job_id);
       jobs_.erase(job_id);
     };
+    const std::shared_ptr<AdmissionClaim> claim = request.claim;
+    const PuzzleCache& puzzles = *node_.get_resources().puzzles;
+    const std::uint64_t other_bytes = puzzles.get_byte_count();
     jobs_.try_emplace(job_id, node_, host_, exclusions_, std::move(request), erase_job);
     jobs_.at(job_id).start_job();
+    if (claim)
+      claim->set_puzzle_bytes(std::max(puzzles.get_byte_count(), other_bytes) - other_bytes);
   }
 
   void stop_search(const std::string& job_id) override {
@@ -135,9 +142,12 @@ class NodeSearchService : public SearchService {
         [count, text = std::move(canonical_puzzle), accountant = environment.memory_accountant] {
           const MemoryReservation reservation = accountant.charge_bytes(kEstimateMemoryBytes);
           try {
+            const AllocationMeter meter(accountant.get_capacity_bytes() / 4);
             *count = estimate_position_count(deserialize_puzzle(text), kEffortDivisor);
           } catch (const InputError&) {
             count->reset();  // The search reports the error.
+          } catch (const std::bad_alloc&) {
+            count->reset();  // A puzzle with such tables waits for its turn.
           }
         },
         [count, completion = std::move(completion)] { completion(*count); });

@@ -80,9 +80,33 @@ AdmissionQueue::Verdict AdmissionQueue::evaluate_claim(const AdmissionClaim& cla
   if (claim.rank_.scheduling_class.is_in_pack)
     thread_count += idle_count - std::min(idle_count, budget.idle_pack_count);
   if (thread_count >= budget.thread_count) return {};
-  if (claim_count >= budget.min_claim_count && memory_bytes > budget.memory_bytes)
+  if ((claim_count >= budget.min_claim_count && memory_bytes > budget.memory_bytes) ||
+      (!divides_capacity(phase) && !has_search_memory(claim)))
     return {.paused_claim = budget.pauses_idle_claims ? idle_claim : nullptr};
   return divides_capacity(phase) ? divide_capacity(claim, due_claims) : Verdict{.is_granted = true};
+}
+
+// The Budgets assume small puzzles, and no eviction frees a large one. A phase can still run one
+// search, so that no job waits for a lower class, a stopping node or a long search, unless it has a
+// large puzzle itself and passes the queue.
+bool AdmissionQueue::has_search_memory(const AdmissionClaim& claim) const {
+  const std::uint64_t capacity_bytes = environment_.memory_accountant.get_capacity_bytes();
+  const std::uint64_t max_small_bytes = capacity_bytes / 16;
+  const PhaseDemand& demand = claim.demand_;
+  std::uint64_t puzzle_bytes = 0;
+  bool is_first = true;
+  for (const Lane& lane : lanes_) {
+    for (const AdmissionClaim* holder : lane.granted) {
+      if (holder->demand_.is_parked) continue;
+      puzzle_bytes += holder->puzzle_bytes_;
+      is_first &= holder->demand_.phase != demand.phase ||
+                  holder->rank_.scheduling_class > claim.rank_.scheduling_class;
+    }
+  }
+  if (is_first && (demand.phase <= JobPhase::kTinySearch || demand.memory_bytes <= max_small_bytes))
+    return true;
+  return puzzle_bytes <= max_small_bytes ||
+         puzzle_bytes + search_memory_.get_byte_count() + demand.memory_bytes <= capacity_bytes / 2;
 }
 
 // All nodes rank the jobs alike, so two distributed searches never wait for each other.

@@ -36,6 +36,7 @@ struct PhaseDemand {
   std::uint64_t memory_bytes = 0;
   std::uint32_t thread_count = 1;  // 0 if a share of machines or another phase accounts for them.
   bool is_idle = false;            // The job waits for something else than this node.
+  bool is_parked = false;          // It is idle, and has released its puzzle.
   bool operator==(const PhaseDemand&) const = default;
 };
 
@@ -61,6 +62,9 @@ class AdmissionClaim {
   // Changes the demand of a grant without waiting. Does nothing unless the claim is granted.
   void update_grant(const PhaseDemand& demand, Handler on_pause = nullptr);
   void release_claim();
+  // Adds the memory that the holder has measured and charged for its puzzle to the demand that
+  // other claims see. Call it from `on_grant`.
+  void set_puzzle_bytes(std::uint64_t byte_count) { puzzle_bytes_ = byte_count; }
 
   [[nodiscard]] bool is_granted() const { return state_ == State::kGranted; }
   [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
@@ -76,6 +80,7 @@ class AdmissionClaim {
   JobRank rank_;
   std::uint64_t sequence_;  // Orders the claims of one job.
   PhaseDemand demand_;
+  std::uint64_t puzzle_bytes_ = 0;
   State state_ = State::kReleased;
   Handler on_grant_;
   Handler on_pause_;  // Null once it has run.
@@ -104,7 +109,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   struct Budget {
     std::size_t thread_count = SIZE_MAX;
     std::uint64_t memory_bytes = UINT64_MAX;
-    std::size_t min_claim_count = 0;  // These are granted whatever the memory.
+    std::size_t min_claim_count = 0;  // These are granted whatever memory_bytes is.
     std::size_t idle_pack_count = 0;  // Further idle claims count as threads against a pack.
     bool pauses_idle_claims = false;  // Only they count toward memory_bytes.
   };
@@ -129,6 +134,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   [[nodiscard]] Budget get_budget(JobPhase phase) const;
   [[nodiscard]] Verdict evaluate_claim(const AdmissionClaim& claim,
                                        const ClaimSet& due_claims) const;
+  // Returns false if the searches of all phases leave no memory for `claim`.
+  [[nodiscard]] bool has_search_memory(const AdmissionClaim& claim) const;
   [[nodiscard]] Verdict divide_capacity(const AdmissionClaim& claim,
                                         const ClaimSet& due_claims) const;
   // Returns false if no claim can be granted or paused.

@@ -56,6 +56,22 @@ class AdmissionQueueTest : public ::testing::Test {
   std::vector<int> granted_jobs_;
 };
 
+TEST_F(AdmissionQueueTest, SearchesWaitForTheMemoryOfLargePuzzles) {
+  constexpr std::uint64_t kLargeDemandBytes = kCapacityBytes / 10;
+  add_claim(1, {kSearch, kLargeDemandBytes});
+  ASSERT_THAT(take_grants(), ElementsAre(1));
+  claims.at(1).set_puzzle_bytes(kCapacityBytes / 3);
+  add_claim(2, {kSearch, kLargeDemandBytes});
+  add_claim(3, {kHugeSearch, kLargeDemandBytes});
+  EXPECT_THAT(take_grants(), IsEmpty());
+
+  add_claim(4, {kTinySearch, kLargeDemandBytes});
+  add_claim(5, {kMediumSearch, 100});
+  EXPECT_THAT(take_grants(), ::testing::UnorderedElementsAre(4, 5));
+  for (const int job : {1, 4, 5}) claims.erase(job);
+  EXPECT_THAT(take_grants(), ::testing::UnorderedElementsAre(2, 3));
+}
+
 TEST_F(AdmissionQueueTest, GrantsByRankUpToTheThreadsAndChargesTheMemory) {
   for (const int job : {6, 2, 5, 1, 4, 3}) add_claim(job, {kSearch, 100});
   EXPECT_THAT(take_grants(), ElementsAre(1, 2, 3, 4));

@@ -1,7 +1,14 @@
 #include "node/memory_monitor.h"
 
-#include <algorithm>
+#include <fcntl.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <charconv>
+
+#include "base/allocation_meter.h"
 #include "node/process.h"
 
 namespace neroli {
@@ -16,12 +23,52 @@ std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahen
   return minuend - std::min(minuend, subtrahend);
 }
 
+// Does not allocate. Returns 0 if the process has no free descriptor.
+std::uint64_t read_resident_bytes() {
+  std::array<char, 64> text{};
+  const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  std::ignore = read(descriptor, text.data(), text.size() - 1);
+  close(descriptor);
+  std::uint64_t page_count = 0;
+  if (const char* const space = std::ranges::find(text, ' '); space != text.end())
+    std::from_chars(space + 1, text.end(), page_count);
+  return page_count * static_cast<std::uint64_t>(getpagesize());
+}
+
+constinit std::atomic<std::uint64_t> process_limit_bytes = 0;
+// The least resident memory since the last release by release_before_allocation.
+constinit std::atomic<std::uint64_t> released_resident_bytes = 0;
+
+// Allocations wander through the heap's free pages, and make megabytes of them resident between two
+// timers. So near the limit, the thread that allocates first releases those pages.
+std::uint64_t release_before_allocation(std::size_t byte_count) noexcept {
+  constexpr std::uint64_t kMinCheckBytes = 512 << 10;
+  constexpr std::uint64_t kChecksPerFreeMemory = 64;
+  const std::uint64_t limit_bytes = process_limit_bytes;
+  const std::uint64_t resident_bytes = read_resident_bytes();
+  if (resident_bytes > 0 && resident_bytes < released_resident_bytes)
+    released_resident_bytes = resident_bytes;
+  // Without growth, a release would find little.
+  const std::uint64_t release_bytes =
+      std::max(limit_bytes / 16 * 13, released_resident_bytes + (limit_bytes / 32));
+  if (resident_bytes + byte_count > release_bytes) {
+    released_resident_bytes = resident_bytes;
+    release_free_memory();
+    released_resident_bytes = read_resident_bytes();
+  }
+  return std::max(kMinCheckBytes,
+                  subtract_saturating(release_bytes, resident_bytes) / kChecksPerFreeMemory);
+}
+
 }  // namespace
 
 MemoryMonitor::MemoryMonitor(Environment& environment, const ThreadPool& compute_executor)
     : environment_(environment),
       compute_executor_(compute_executor),
       unreserved_memory_(environment.memory_accountant.charge_bytes(0)) {
+  process_limit_bytes = environment.memory_limit_bytes;
+  set_allocation_hook(release_before_allocation);
   release_memory_when_idle(0, /*was_busy=*/false);
   check_pressure();
 }

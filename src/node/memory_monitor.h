@@ -9,8 +9,9 @@
 namespace neroli {
 
 // Reconciles a node's accountant with its resident memory. Under pressure it returns the
-// allocator's free pages to the system, charges what no reservation explains, and evicts runs and
-// caches to make up for it. Use it on the event thread, and destroy it after the executors stop.
+// allocator's free pages to the system, also before an allocation of any thread. It charges what no
+// reservation explains, and evicts runs and caches to make up for it. Use it on the event thread,
+// and destroy it after the executors stop.
 class MemoryMonitor {
  public:
   MemoryMonitor(Environment& environment, const ThreadPool& compute_executor);

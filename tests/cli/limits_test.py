@@ -77,6 +77,17 @@ class LimitsTest(CommandTest):
         wait_until(lambda: not self.has_position_files(), "the tasks have released their runs")
         self.assert_peak_memory_within_limit()
 
+    def test_searches_wait_for_the_memory_of_large_puzzles(self):
+        self.start_nodes(1)
+        puzzles = [self.write_open_board(32, count, "push") for count in (224, 223, 222)]
+        job_ids = [self.run_json("submit", puzzle)[0]["id"] for puzzle in puzzles]
+        self.wait_until_running(job_ids[0])
+        states = [self.get_job(job_id)["state"] for job_id in job_ids]
+        self.assertEqual(states, ["running", "queued", "queued"])
+        self.assert_peak_memory_within_limit()
+        self.run_neroli("cancel", job_ids[0])
+        self.wait_until_running(job_ids[1])
+
     def test_many_large_jobs_share_the_memory(self):
         self.start_nodes(1)
         puzzle = self.write_open_board(5, 24, "step")

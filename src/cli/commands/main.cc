@@ -6,6 +6,7 @@
 #include <exception>
 #include <string_view>
 
+#include "base/allocation_meter.h"
 #include "base/errors.h"
 #include "cli/commands/command_line.h"
 #include "cli/process.h"
@@ -58,6 +59,15 @@ ExitStatus run_program(int argument_count, const char* const* arguments) {
 
 }  // namespace
 }  // namespace neroli::cli
+
+// The forms for arrays and without exceptions call these. A sanitizer defines them itself.
+#ifndef NEROLI_HAS_SANITIZER
+void* operator new(std::size_t byte_count) { return neroli::allocate_heap_bytes(byte_count); }
+void operator delete(void* allocation) noexcept { neroli::free_heap_bytes(allocation); }
+void operator delete(void* allocation, std::size_t /*byte_count*/) noexcept {
+  neroli::free_heap_bytes(allocation);
+}
+#endif
 
 int main(int argument_count, char** arguments) {
   return static_cast<int>(neroli::cli::run_program(argument_count, arguments));

@@ -121,7 +121,7 @@ bool JobDriver::park_search() {
   is_parked_ = true;
   request_.claim->update_grant({request_.claim->get_demand().phase,
                                 kParkedBytes + (4 * request_.canonical_puzzle.size()), 0,
-                                /*is_idle=*/true});
+                                /*is_idle=*/true, /*is_parked=*/true});
   return true;
 }
 
@@ -131,6 +131,7 @@ void JobDriver::unpark_search() {
   must_park_search_ = false;
   PhaseDemand demand = request_.claim->get_demand();
   demand.memory_bytes = claimed_bytes_;
+  demand.is_parked = false;
   request_.claim->update_grant(demand);
   begin_attempt(/*is_recovery=*/true);
 }

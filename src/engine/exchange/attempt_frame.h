@@ -50,7 +50,7 @@ struct FrameTrailer {
       0;  // Those of the round on this link, up to and including this frame.
   FrameKind kind = FrameKind::kCredit;
   AcknowledgementMode acknowledgement_mode = AcknowledgementMode::kPrompt;
-  std::uint8_t task_size_class = 0;  // The bit width of the sender's MemoryPlan::task_bytes.
+  std::uint8_t task_size_class = 0;       // The bit width of the sender's MemoryPlan::task_bytes.
   std::uint8_t is_credited_unpacked = 0;  // See count_credit_bytes.
   std::uint32_t summary_size = 0;
 };

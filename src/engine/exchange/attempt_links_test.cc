@@ -41,8 +41,8 @@ class FrameBoundTest : public ::testing::Test {
     ASSERT_FALSE(links_.receive_frame(1, {trailer, {}}).failure);
   }
   void send_output() {
-    links_.send_frame(1, {{.routed_run_bytes = output_.size(), .kind = FrameKind::kRoutedRuns},
-                          output_});
+    links_.send_frame(
+        1, {{.routed_run_bytes = output_.size(), .kind = FrameKind::kRoutedRuns}, output_});
   }
 
   simulation::Simulator simulator_{{.node_count = 2}, [](Environment&) { return nullptr; }};

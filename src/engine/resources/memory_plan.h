@@ -9,6 +9,8 @@
 namespace neroli {
 
 inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
+// Of a thread's memory, for what a new stepper holds. The accountant grants the rest.
+inline constexpr std::uint64_t kPlannedGeneratorBytes = std::uint64_t{1} << 20;
 
 // The sizes of the buffers that task planning and flow control bound. A node sets their sum aside,
 // so that a search can always advance. Its accountant grants the rest of the memory.

@@ -1,5 +1,6 @@
 #include "engine/resources/puzzle_cache.h"
 
+#include "base/allocation_meter.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli {
@@ -25,9 +26,13 @@ std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& c
   std::erase_if(puzzles_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<PreparedPuzzle>& entry = puzzles_[{owner, canonical_puzzle}];
   std::shared_ptr<PreparedPuzzle> prepared = entry.lock();
-  if (!prepared)
-    entry = prepared = std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant,
-                                                        *table_budget_, file_system_);
+  if (prepared) return prepared;
+  const AllocationMeter meter;
+  entry = prepared =
+      std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant, *table_budget_, file_system_);
+  prepared->cache_ledger_ = ledger_;
+  prepared->memory_ = {accountant.charge_bytes(meter.get_byte_count()),
+                       ledger_.charge_bytes(meter.get_byte_count())};
   return prepared;
 }
 

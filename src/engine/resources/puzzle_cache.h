@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -32,7 +33,18 @@ struct PreparedPuzzle {
   RepresentationCatalog catalog;
   BoundCatalog bounds;
 
+  // Returns 0 unless a PuzzleCache has created it.
+  [[nodiscard]] std::uint64_t get_byte_count() const { return memory_[0].get_byte_count(); }
+  // Returns the memory of all prepared puzzles of its PuzzleCache.
+  [[nodiscard]] std::uint64_t get_cached_bytes() const {
+    return cache_ledger_.get_reserved_bytes();
+  }
+
  private:
+  friend class PuzzleCache;
+
+  MemoryAccountant cache_ledger_;
+  std::array<MemoryReservation, 2> memory_;  // In the node's accountant, and in cache_ledger_.
   std::once_flag hash_function_flag_;
   std::optional<ComponentHashFunction> hash_function_;
 };
@@ -44,7 +56,10 @@ class PuzzleCache {
   // Tables spill to any `file_system`, which must outlive the puzzles.
   explicit PuzzleCache(FileSystem* file_system = nullptr) : file_system_(file_system) {}
 
-  // Throws InputError if `canonical_puzzle` is invalid.
+  [[nodiscard]] std::uint64_t get_byte_count() const { return ledger_.get_reserved_bytes(); }
+
+  // Charges the measured memory of a new puzzle to `accountant`. Throws InputError if
+  // `canonical_puzzle` is invalid.
   std::shared_ptr<PreparedPuzzle> prepare_puzzle(const std::string& canonical_puzzle,
                                                  const std::string& owner,
                                                  const MemoryAccountant& accountant);
@@ -52,6 +67,7 @@ class PuzzleCache {
  private:
   FileSystem* file_system_;
   std::mutex mutex_;
+  MemoryAccountant ledger_;
   std::optional<MemoryAccountant> table_budget_;
   std::map<std::pair<std::string, std::string>, std::weak_ptr<PreparedPuzzle>> puzzles_;
 };

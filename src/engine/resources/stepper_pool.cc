@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/allocation_meter.h"
 #include "base/errors.h"
 
 namespace neroli {
@@ -16,7 +17,7 @@ void StepperInventory::evict_steppers(std::uint64_t byte_count) {
     const std::uint64_t surplus_bytes =
         std::min(surplus_memory.get_byte_count(), entry.scratch_bytes);
     surplus_memory.set_byte_count(surplus_memory.get_byte_count() - surplus_bytes);
-    const std::uint64_t entry_bytes = surplus_bytes + entry.stepper->get_excess_bytes();
+    const std::uint64_t entry_bytes = surplus_bytes + entry.get_excess_bytes();
     freed_bytes += entry_bytes;
     return entry_bytes > 0;
   });
@@ -56,7 +57,28 @@ void StepperPool::charge_surplus_steppers() {
   inventory_->surplus_memory.set_byte_count(surplus_count * memory_.scratch_bytes);
 }
 
-std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
+// The rest is for tables, and for an excess that grows from one depth to the next.
+std::uint64_t StepperPool::get_max_excess_bytes() const {
+  const std::uint64_t byte_count = inventory_->accountant.get_capacity_bytes() / 3;
+  return byte_count - std::min(byte_count, puzzle_->get_cached_bytes());
+}
+
+void StepperPool::create_stepper(const Representation& representation,
+                                 StepperInventory::Entry& entry) {
+  std::uint64_t byte_count = 0;
+  {
+    const AllocationMeter meter;
+    entry.stepper = representation.create_stepper(memory_.scratch_bytes);
+    byte_count = meter.get_byte_count();
+  }
+  if (byte_count <= kPlannedGeneratorBytes) return;
+  entry.table_memory = inventory_->accountant.charge_bytes(byte_count - kPlannedGeneratorBytes);
+  inventory_->accountant.restore_headroom();
+  const std::scoped_lock lock(inventory_->mutex);
+  table_excess_bytes_ = entry.table_memory.get_byte_count();
+}
+
+StepperInventory::Entry StepperPool::acquire_stepper() {
   const std::scoped_lock lock(inventory_->mutex);
   auto& entries = inventory_->idle_entries;
   if (!pin_) pin_ = puzzle_->catalog.pin_representations();
@@ -64,10 +86,16 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
   const auto entry =
       std::ranges::find(entries.rbegin(), entries.rend(), this, &StepperInventory::Entry::pool);
   if (entry != entries.rend()) {
-    std::unique_ptr<DepthStepper> stepper = std::move(entry->stepper);
+    StepperInventory::Entry idle_entry = std::move(*entry);
     entries.erase(std::next(entry).base());
-    return stepper;
+    return idle_entry;
   }
+  // The admission of this task has counted only the running steppers.
+  std::uint64_t excess_bytes = inventory_->admitted_excess_bytes;
+  std::erase_if(entries, [&](const StepperInventory::Entry& idle_entry) {
+    excess_bytes += idle_entry.table_memory.get_byte_count();
+    return idle_entry.table_memory.get_byte_count() > 0 && excess_bytes > get_max_excess_bytes();
+  });
   const MemoryAccountant& accountant = inventory_->accountant;
   const bool has_spare_memory =
       accountant.get_available_bytes(MemoryClass::kEvictable) > accountant.get_capacity_bytes() / 2;
@@ -76,22 +104,21 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
     entries.erase(entries.begin());
   }
   charge_surplus_steppers();
-  return nullptr;
+  return {this, nullptr, memory_.scratch_bytes};
 }
 
 std::shared_ptr<void> StepperPool::admit_task(const std::stop_token& stop_token,
                                               std::uint64_t max_record_bytes) {
   StepperInventory& inventory = *inventory_;
-  // The rest is for tables, and for an excess that grows from one depth to the next.
-  const std::uint64_t max_bytes = inventory.accountant.get_capacity_bytes() / 3;
   std::unique_lock lock(inventory.mutex);
   std::uint64_t byte_count = 0;
   max_record_bytes_ = std::max(max_record_bytes_, max_record_bytes);
   const auto has_room = [&] {
     byte_count = max_input_excess_bytes_ + max_scratch_excess_bytes_;
     if (max_record_bytes > 0) byte_count /= max_record_bytes_ / max_record_bytes;
+    byte_count += table_excess_bytes_;
     return byte_count == 0 || inventory.admitted_excess_bytes == 0 ||
-           inventory.admitted_excess_bytes + byte_count <= max_bytes;
+           inventory.admitted_excess_bytes + byte_count <= get_max_excess_bytes();
   };
   if (!inventory.admission_condition.wait(lock, stop_token, has_room)) throw TaskStoppedError();
   if (byte_count == 0) return nullptr;
@@ -110,11 +137,12 @@ void StepperPool::record_input_excess(std::uint64_t byte_count) {
 }
 
 StepOutput StepperPool::run_step(const StepInput& input) {
-  std::unique_ptr<DepthStepper> stepper = acquire_stepper();
+  StepperInventory::Entry entry = acquire_stepper();
+  const std::unique_ptr<DepthStepper>& stepper = entry.stepper;
   try {
     const Representation& representation =
         puzzle_->get_representation(representation_id_, input.stop_token);
-    if (!stepper) stepper = representation.create_stepper(memory_.scratch_bytes);
+    if (!stepper) create_stepper(representation, entry);
     StepOutput output = stepper->run_step(input);
     puzzle_->catalog.charge_growing_tables(representation);
     const std::scoped_lock lock(inventory_->mutex);
@@ -122,7 +150,7 @@ StepOutput StepperPool::run_step(const StepInput& input) {
     // A task that was admitted with a small excess would otherwise run with this one's.
     if (max_record_bytes_ == 0 || stepper->get_excess_bytes() * memory_.thread_count <=
                                       inventory_->accountant.get_capacity_bytes() / 3)
-      inventory_->idle_entries.push_back({this, std::move(stepper), memory_.scratch_bytes});
+      inventory_->idle_entries.push_back(std::move(entry));
     --inventory_->running_count;
     return output;
   } catch (...) {

@@ -22,6 +22,11 @@ struct StepperInventory {
     const StepperPool* pool = nullptr;
     std::unique_ptr<DepthStepper> stepper;
     std::uint64_t scratch_bytes = 0;
+    MemoryReservation table_memory = {};  // What its creation has allocated beyond the MemoryPlan.
+
+    [[nodiscard]] std::uint64_t get_excess_bytes() const {
+      return stepper->get_excess_bytes() + table_memory.get_byte_count();
+    }
   };
   explicit StepperInventory(const MemoryAccountant& accountant = MemoryAccountant())
       : accountant(accountant) {}
@@ -71,8 +76,11 @@ class StepperPool {
   void clear_steppers();
 
  private:
-  // Counts a running stepper. Returns nullptr if the caller must create it.
-  std::unique_ptr<DepthStepper> acquire_stepper();
+  // Counts a running stepper. The result has none if the caller must create it.
+  StepperInventory::Entry acquire_stepper();
+  void create_stepper(const Representation& representation, StepperInventory::Entry& entry);
+  // Returns the greatest excess of all steppers and tasks together, unless there is only one.
+  [[nodiscard]] std::uint64_t get_max_excess_bytes() const;
   // Precondition: the mutex of the inventory is held.
   void charge_surplus_steppers();
 
@@ -87,6 +95,7 @@ class StepperPool {
   std::uint64_t max_record_bytes_ = 0;
   std::uint64_t max_input_excess_bytes_ = 0;
   std::uint64_t max_scratch_excess_bytes_ = 0;
+  std::uint64_t table_excess_bytes_ = 0;  // Of each of its steppers.
 };
 
 }  // namespace neroli

@@ -18,6 +18,9 @@ class StepLoader {
       : representation_(input.get_representation()),
         kind_(RepresentationChoice::decode_id(input.representation_id).kind),
         node_(input.context->node),
+        max_excess_bytes_(
+            node_.memory.max_run_bytes -
+            std::min(node_.memory.max_run_bytes, input.context->prepared->get_byte_count())),
         bounds_{task.intervals.front().first, task.intervals.back().last} {
     step_.stop_token = input.context->stopper.get_token();
     step_.intervals = task.intervals;
@@ -70,10 +73,10 @@ class StepLoader {
     if (loaded_bytes_ <= node_.memory.task_bytes) return;
     // A merge, or the step's output, holds the input a second time.
     const std::uint64_t excess_bytes = 2 * (loaded_bytes_ - node_.memory.task_bytes);
-    if (excess_bytes > node_.memory.max_run_bytes) {
+    if (excess_bytes > max_excess_bytes_) {
       const std::string message =
           fmt::format("one task needs more than the {} MiB that --memory leaves for it",
-                      node_.memory.max_run_bytes >> 20);
+                      max_excess_bytes_ >> 20);
       // Single positions have far more prefixes than labels have buckets.
       if (kind_ == RepresentationKind::kLabels)
         throw RepresentationError(message, RepresentationLimit::kMemory);
@@ -105,6 +108,7 @@ class StepLoader {
   const Representation& representation_;
   RepresentationKind kind_;
   const NodeResources& node_;
+  std::uint64_t max_excess_bytes_;
   PrefixInterval bounds_;
   StepInput step_;
   std::vector<StoredRun::LoadedSlice> loaded_slices_;
