@@ -22,9 +22,17 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
       handle_end_(std::move(handle_end)),
       forecaster_(environment_, request_, [this] { return get_search_progress(); }) {
   create_driver(request_, std::nullopt);
-  if (request_.options.max_seconds > 0) {
-    time_limit_timer_ = environment_.clock->start_timer({}, [this] { enforce_time_limit(); });
-  }
+  const double max_seconds = request_.options.max_seconds;
+  if (max_seconds <= 0) return;
+  const auto describe_error = [this, max_seconds] {
+    // The progress is that of the job's own search, which can have very few positions.
+    const std::string search_name =
+        removed_label_.empty() ? "the search" : "the analysis without piece " + removed_label_;
+    return fmt::format("{} needs more than max_seconds={}; raise or remove that limit", search_name,
+                       max_seconds);
+  };
+  time_limit_timer_ = environment_.clock->start_timer(
+      {}, [=, this] { enforce_time_limit(max_seconds, describe_error); });
 }
 
 void RunningJob::create_driver(SearchRequest request,
@@ -49,23 +57,38 @@ SearchProgress RunningJob::get_search_progress() const {
 
 // The search time stops while the job waits, so the timer can expire early. It also jumps when this
 // driver learns the time of an earlier one.
-void RunningJob::enforce_time_limit() {
+void RunningJob::enforce_time_limit(double max_seconds,
+                                    const std::function<std::string()>& describe_error) {
   constexpr Duration kMinCheckInterval = std::chrono::milliseconds(20);
   constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(500);
-  const double max_seconds = request_.options.max_seconds;
   const std::chrono::duration<double> remaining(max_seconds - get_progress().elapsed_seconds);
   if (remaining.count() > 0) {
     time_limit_timer_ = environment_.clock->start_timer(
         std::clamp(std::chrono::ceil<Duration>(remaining), kMinCheckInterval, kMaxCheckInterval),
-        [this] { enforce_time_limit(); });
+        [=, this] { enforce_time_limit(max_seconds, describe_error); });
     return;
   }
   driver_->stop_job();
-  // The progress is that of the job's own search, which can have very few positions.
-  const std::string search_name =
-      removed_label_.empty() ? "the search" : "the analysis without piece " + removed_label_;
-  end_job(fmt::format("{} needs more than max_seconds={}; raise or remove that limit", search_name,
-                      max_seconds));
+  end_job(describe_error());
+}
+
+// Without a piece, a design of a few positions can have more than any cluster can search.
+void RunningJob::limit_removal_time(const wire::AnalysisProgress& analysis) {
+  if (request_.options.max_seconds > 0 || request_.options.max_positions > 0) return;
+  const SearchTuning& tuning = node_.get_resources().tuning;
+  const std::chrono::duration<double> limit =
+      tuning.min_removal_time_limit +
+      (tuning.removal_time_factor * std::chrono::microseconds(analysis.own_search_microseconds()));
+  const auto describe_error = [this, limit] {
+    return fmt::format(
+        "analyze cannot decide within {:.0f} s whether piece {} is removable, because the puzzle "
+        "is far larger without it; set max_seconds to search longer, or omit analyze",
+        limit.count(), removed_label_);
+  };
+  time_limit_timer_ = environment_.clock->start_timer(
+      {}, [=, this, max_seconds = get_progress().elapsed_seconds + limit.count()] {
+        enforce_time_limit(max_seconds, describe_error);
+      });
 }
 
 SearchProgress RunningJob::get_progress() const {
@@ -81,6 +104,7 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::start_removal(wire::AnalysisProgress analysis) {
   has_used_share_ = has_used_share();
+  limit_removal_time(analysis);
   add_analyzed_counts(analysis, earlier_progress_.emplace(get_search_progress()));
   removed_label_ = analysis.removals(0).label();
   SearchRequest request = request_;

@@ -25,7 +25,9 @@ class RunningJob {
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
-  void enforce_time_limit();
+  // Fails the job once it has searched for `max_seconds` in all.
+  void enforce_time_limit(double max_seconds, const std::function<std::string()>& describe_error);
+  void limit_removal_time(const wire::AnalysisProgress& analysis);
   void create_driver(SearchRequest request, std::optional<wire::AnalysisProgress> analysis);
   void start_removal(wire::AnalysisProgress analysis);
   void end_job(JobEnd outcome);

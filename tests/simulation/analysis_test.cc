@@ -109,6 +109,35 @@ TEST(AnalysisTest, CountsBeyond64Bits) {
             "2080571532547465690702652742505463614012416");
 }
 
+Scenario create_removal_limit_scenario() {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.max_local_removal_positions = 0;
+  scenario.tuning.min_removal_time_limit = 1s;
+  scenario.tuning.removal_time_factor = 0;
+  return scenario;
+}
+
+// Without X, the tiles have half of 25! positions, and the goal is in the other half.
+TEST(AnalysisTest, AnUndecidedRemovalEndsTheJobByDefault) {
+  SolvedPuzzle puzzle;
+  puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true, "metric": "step",
+      "start": ["badce", "fghij", "klmnp", "qrstu", "vywzX"],
+      "goal":  ["abcde", "fghij", "klmnp", "qrstu", "vwyz."]})"));
+  LargeJob job(create_removal_limit_scenario(), puzzle);
+  job.submit_job(0, {.analyze = true});
+  const Job ended = job.wait_for_end(0);
+  EXPECT_THAT(ended.error, testing::HasSubstr("whether piece X is removable"));
+  EXPECT_EQ(ended.progress.value().positions_so_far, 1);
+}
+
+TEST(AnalysisTest, MaxSecondsReplacesTheDefaultLimitOfARemoval) {
+  LargeJob job(create_removal_limit_scenario(), get_analyzed_puzzle());
+  job.submit_job(0, {.analyze = true});
+  EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("is removable"));
+  job.submit_job(0, {.analyze = true, .max_seconds = 3600});
+  EXPECT_EQ(job.wait_for_end(0).outcome.value().analysis, get_expected_analysis());
+}
+
 // Node 0 has decided one removal, and all nodes search for the second.
 class RunningRemovalTest : public testing::Test {
  protected:

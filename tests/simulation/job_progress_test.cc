@@ -91,6 +91,17 @@ TEST(JobProgressTest, WaitingForAThreadOfAnotherMemberIsNoSearchTime) {
   EXPECT_TRUE(ended.outcome) << ended.error;
 }
 
+TEST(JobProgressTest, TheTimeLimitEndsALongTaskOfAnotherMember) {
+  LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 4});
+  ASSERT_EQ(job.wait_for_depth(0, kFaultDepth).progress.value().node_count, 3);
+  // Until its effect, a simulated task counts as waiting for a thread.
+  job.cluster.simulator.slow_down_compute(1, 1'000'000);
+  const Job ended = job.wait_for_end(0);
+  EXPECT_THAT(ended.error, ::testing::HasSubstr("max_seconds"));
+  EXPECT_LT(ended.progress.value().elapsed_seconds, 5.5);
+}
+
 TEST(JobProgressTest, ASuccessorInheritsTheSearchTimeWithoutTheWaits) {
   LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
   job.submit_job(0, {.max_seconds = 4});

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "design/analysis/piece_removal.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/driver/job_driver.h"
 #include "engine/protocol/analysis_progress.h"
 #include "jobs/outcome_codec.h"
@@ -12,12 +13,17 @@
 namespace neroli {
 namespace {
 
-JobEnd create_analysis_end(SearchOutcome outcome, const PieceRemovals& removals) {
+// A merge detects the position limit among the successors of a few positions.
+constexpr std::uint64_t kRemovalMergeThresholdBytes = 4 << 20;
+
+JobEnd create_analysis_end(SearchOutcome outcome, const PieceRemovals& removals,
+                           Duration search_time) {
   outcome.analysis->removable_pieces = removals.removable_labels;
   std::ranges::sort(outcome.analysis->removable_pieces);
   if (removals.untested_pieces.empty()) return outcome;
   wire::AnalysisProgress progress;
   *progress.mutable_outcome() = encode_outcome(outcome);
+  progress.set_own_search_microseconds(search_time / std::chrono::microseconds(1));
   for (const UntestedPiece& piece : removals.untested_pieces) {
     wire::Removal& removal = *progress.add_removals();
     removal.set_label(piece.label);
@@ -44,14 +50,17 @@ void JobDriver::begin_removals(SearchOutcome outcome) {
                 context->puzzle, searched->result,
                 {.max_positions = context->node.tuning.max_local_removal_positions,
                  .memory_accountant = context->node.memory_accountant,
-                 .stop_token = stop_token});
+                 .stop_token = stop_token,
+                 .merge_threshold_bytes = kRemovalMergeThresholdBytes});
           } catch (const TaskStoppedError&) {
             removals->reset();
           }
         });
       },
       bind_to_attempt([this, searched, removals] {
-        if (*removals) end_job(create_analysis_end(std::move(*searched), **removals));
+        if (!*removals) return;
+        end_job(create_analysis_end(std::move(*searched), **removals,
+                                    get_reported_search_time(state_)));
       }));
 }
 

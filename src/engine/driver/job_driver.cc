@@ -125,6 +125,10 @@ void JobDriver::start_monitors() {
       node_, request_.job_id, attempt_->id, state_,
       bind_to_attempt(std::bind_front(&JobDriver::retire_member, this)));
   attempt_->step_monitor->schedule_check();
+  if (request_.options.max_seconds <= 0 && !analysis_) return;
+  attempt_->remote_time_monitor = std::make_shared<RemoteTimeMonitor>(
+      node_, request_.job_id, attempt_->id, state_, search_time_);
+  attempt_->remote_time_monitor->schedule_check();
 }
 
 wire::RoundSummary JobDriver::take_directives() {

@@ -14,6 +14,7 @@
 #include "engine/driver/join_policy.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
+#include "engine/driver/remote_time_monitor.h"
 #include "engine/driver/search_time.h"
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
@@ -69,6 +70,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<MemberSelector> selector;
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     std::shared_ptr<StepMonitor> step_monitor;
+    std::shared_ptr<RemoteTimeMonitor> remote_time_monitor;  // Only under a time limit.
     std::set<NodeId> retired_ids;
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;

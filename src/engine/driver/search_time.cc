@@ -31,7 +31,8 @@ Duration SearchTime::add_round(Duration elapsed, Duration max_wait_time, Duratio
 
 Duration SearchTime::get_idle_time() const {
   const TimePoint now = clock_.get_time();
-  return now - start_time_ - task_time_->get_totals(now).running_time + get_suspended_time();
+  return now - start_time_ - task_time_->get_totals(now).running_time - remote_time_ +
+         get_suspended_time();
 }
 
 }  // namespace neroli

@@ -52,6 +52,11 @@ struct MemberJob {
   // whose driver hands the job over never ends on the invited nodes.
   std::uint64_t listing_attempt_id = 0;
   EntryList listed_entries = {};
+  std::shared_ptr<TaskStopper> lookup_stopper = nullptr;  // Of the trace lookups in progress.
+
+  void stop_lookups() {
+    if (lookup_stopper) std::exchange(lookup_stopper, nullptr)->stop_tasks();
+  }
 };
 
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below
@@ -124,6 +129,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     if (running_work_count_ == 0) return {};
     return counters_.thread_wait_time->get_current_wait_time(environment_.clock->get_time());
   }
+  [[nodiscard]] bool has_task() const { return running_work_count_ > 0; }
 
   // Returns true if the search runs on this node alone, and is too small to spill.
   [[nodiscard]] bool is_small_and_alone() const {

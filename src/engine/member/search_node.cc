@@ -257,6 +257,7 @@ void SearchNode::remove_job(const std::string& job_id) {
   if (!job) return;
   for (const auto& [driver_id, invite] : job.mapped().invites) end_attempt(invite.attempt_id());
   MemberJob& shared = *job.mapped().shared;
+  shared.stop_lookups();
   shared.log->close_log();
   shared.copy_sender->cancel_transfers();
   release_puzzle(shared);
@@ -319,7 +320,7 @@ void SearchNode::check_disk() {
   if (!disk_watchdog_.is_hung()) return;
   if (has_begun_to_hang) {
     record_probe("engine.hung_disk");
-    std::exchange(lookup_stop_source_, {}).request_stop();
+    for (const auto& [job_id, job] : jobs_) job.shared->stop_lookups();
   }
   // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a
   // slot. It may need no file, so it gets time to finish, unless no compute thread is available.
@@ -469,6 +470,8 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
   if (query.stops_lookahead()) answer.set_lookahead_round(member->stop_lookahead());
   if (query.has_first_interrupted_round()) member->interrupt_steps(query.first_interrupted_round());
   answer.set_is_active(member->is_active());
+  answer.set_has_task(member->has_task());
+  answer.set_waits_for_thread(member->get_thread_wait_time() > Duration::zero());
   if (auto progress = member->get_step_progress())
     *answer.mutable_step_progress() = std::move(*progress);
   answer.set_needs_draining_nodes(member->needs_draining_nodes());
@@ -567,11 +570,13 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   answer->set_is_behind(member != members_.end() &&
                         member->second->is_before_step_end(query.layer().step()));
   const auto unreadable_entries = std::make_shared<EntryList>();
+  if (!job->lookup_stopper)
+    job->lookup_stopper = std::make_shared<TaskStopper>(resources_.shutdown_token);
   // On the file thread, the lookup would wait behind every queued write of a slow disk.
   environment_.compute_executor->submit_short_work(
-      [=, puzzle = job->prepared, stop_token = lookup_stop_source_.get_token(),
+      [=, puzzle = job->prepared, stopper = job->lookup_stopper,
        entries = job->log->list_trace_entries(query.history_id(), query.layer().step())] {
-        const FileWaitScope scope(stop_token);
+        const FileWaitScope scope(stopper->get_token());
         capture_failure([&] {
           LayerQuery lookup{query.layer(), query.max_goal_count(), {}};
           if (std::string_view input = query.run(); !input.empty()) {

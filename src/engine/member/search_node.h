@@ -127,7 +127,6 @@ class SearchNode {
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.
   std::uint64_t checked_work_count_ = 0;            // Of the compute threads, at the last check.
-  std::stop_source lookup_stop_source_;  // Ends the reads of find_keys when the disk hangs.
   LeaveHandler handle_leave_;
   std::function<bool(NodeId)> is_node_ready_ = [](NodeId) { return true; };
   std::map<NodeId, Duration> absence_times_;

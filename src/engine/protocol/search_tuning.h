@@ -125,6 +125,10 @@ struct SearchTuning {
   // The driver tests the removals of an analysis on one thread, until they have this many
   // positions.
   std::uint64_t max_local_removal_positions = 400'000;
+  // Without max_seconds and max_positions, a removal may search for this time, plus this multiple
+  // of the time of the job's own search.
+  Duration min_removal_time_limit = std::chrono::seconds(60);
+  int removal_time_factor = 16;
 
   // The remaining fields are off by default, because they override choices that depend on the
   // puzzle and the memory, and so slow a real search down. Only tests turn them on, so that a tiny
