@@ -30,7 +30,8 @@ In the two slow runs that were read, link checks were repeated: until 18 members
 
 ## Planted bugs
 
-- A process that is killed at the CPU limit no longer counts as a detection.
+- A process that is killed at the CPU limit no longer counts as a detection. All 71 bugs are detected without it, but `continuation_runs_finished_intervals` took minutes. `--stops` now compares
+  each progress with the reference, and its test ends at the first failing seed. All checks of progress now include the distances of a hardest start.
 - `joining_member_looks_ahead` now also removes the `CHECK` that was made for it, and is detected by a wrong digest. Delayed joins of new nodes never showed it, because a node
   without tables has no sources to get wrong. A retired member that returns has them, and shows it in about a quarter of the seeds.
 

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "tests/simulation/bounded_search_check.h"
+#include "tests/simulation/progress_check.h"
 #include "tests/simulation/resize_operator.h"
 #include "tests/simulation/routed_run_loss.h"
 #include "tests/simulation/search_kind.h"
@@ -78,13 +78,6 @@ Scenario draw_combined_scenario(Random& random, const PuzzleResult& result) {
   tuning.interruption_delay = draw_log_uniform(random, 100us, 100ms);
   if (random.draw_boolean(0.4)) tuning.handover_timeout = draw_log_uniform(random, 10ms, 300ms);
   return scenario;
-}
-
-std::string find_wrong_progress(const SolvedPuzzle& solved, const SearchProgress& progress) {
-  const auto& counts = progress.depth_histogram;
-  if (std::ranges::mismatch(counts, solved.result.depth_histogram).in1 != counts.end())
-    return fmt::format("the progress has a wrong depth_histogram={}", counts);
-  return find_wrong_solution_bound(solved, progress);
 }
 
 class CombinedFaults {
@@ -326,16 +319,6 @@ void inject_faults(const CombinedRun& run, Random& random, Cluster& cluster,
   if (!cluster.simulator.run_until([&] { return !faults.is_resizing(); }, 10min))
     throw std::runtime_error("the resize has not finished");
   cluster.simulator.run_until([&] { return cluster.is_responsive(0); }, 1min);
-}
-
-// Throws std::runtime_error if the job's progress is wrong.
-Job wait_for_checked_depth(LargeJob& job, const SolvedPuzzle& solved, std::uint64_t depth) {
-  return job.wait_for_job(0, [&](const Job& shown) {
-    if (!shown.progress || shown.has_ended()) return shown.has_ended();
-    if (const std::string error = find_wrong_progress(solved, *shown.progress); !error.empty())
-      throw std::runtime_error(error);
-    return shown.progress->lower_bound > depth || shown.progress->depth_histogram.size() > depth;
-  });
 }
 
 std::uint64_t draw_first_fault_depth(const PuzzleResult& result, Random& random) {

@@ -10,6 +10,7 @@ import re
 import resource
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -87,6 +88,8 @@ def detect_by_test(program: Path, test_name: str) -> str:
     status = subprocess.run(command, capture_output=True, check=False).returncode
     if status == 0:
         raise UndetectedBugError(f"{test_name} passes")
+    if status == -signal.SIGKILL:
+        raise UndetectedBugError(f"{test_name} is killed without a failure")
     return f"{test_name} fails"
 
 
@@ -108,6 +111,8 @@ def find_first_failure(program: Path, max_seed: int) -> str:
 
 def detect_by_seeds(program: Path, max_seed: int) -> str:
     failure = find_first_failure(program, max_seed)
+    if f"CRASHED ({-signal.SIGKILL})" in failure:
+        raise UndetectedBugError(f"a process is killed without a failure: {failure}")
     seed = int(re.match(r"seed=(\d+)", failure)[1])
     if run_seeds(BUILD_DIRECTORY / program.name, range(seed, seed + 1)).failures:
         raise UndetectedBugError(f"seed {seed} also fails without the bug: {failure}")

@@ -8,6 +8,7 @@
 #include "jobs/job_record.h"
 #include "tests/simulation/bounded_search_check.h"
 #include "tests/simulation/deletion_check.h"
+#include "tests/simulation/progress_check.h"
 
 namespace neroli::simulation {
 namespace {
@@ -95,11 +96,7 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
 
 // Promise 4. Even an unfinished histogram shows only depths that are counted.
 void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgress& progress) {
-  const auto& histogram = progress.depth_histogram;
-  cluster.expect_true(
-      std::ranges::mismatch(histogram, job.puzzle->result.depth_histogram).in1 == histogram.end(),
-      "progress: the histogram of {} is not a prefix of the reference's", job.submission.name);
-  const std::string violation = find_wrong_solution_bound(*job.puzzle, progress);
+  const std::string violation = find_wrong_progress(*job.puzzle, progress);
   cluster.expect_true(violation.empty(), "progress: {}: {}", job.submission.name, violation);
 }
 

@@ -8,6 +8,7 @@
 
 #include "tests/simulation/aimed_faults.h"
 #include "tests/simulation/large_job.h"
+#include "tests/simulation/progress_check.h"
 #include "tests/simulation/search_kind.h"
 
 namespace neroli::simulation {
@@ -125,15 +126,11 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
   try {
     LargeJob job(scenario, aimed.solved, {.health_timeout = 30s, .wait_timeout = 1h});
     job.submit_job(0, options);
-    job.wait_for_job(
-        0, [depth = random.draw_integer(0, result.depth_histogram.size())](const Job& running) {
-          return running.has_ended() ||
-                 (running.progress && (running.progress->lower_bound > depth ||
-                                       running.progress->depth_histogram.size() > depth));
-        });
+    wait_for_checked_depth(job, aimed.solved,
+                           random.draw_integer(0, result.depth_histogram.size()));
     StopSequence stops(job, random, has_crashes);
     for (std::uint64_t count = random.draw_integer(1, 8); count > 0; --count) stops.stop_machine();
-    const Job ended = job.wait_for_end(0);
+    const Job ended = wait_for_checked_depth(job, aimed.solved, UINT64_MAX);
     if (!ended.outcome)
       return {ended.error.starts_with("representation=labels allows") ? "" : ended.error, ""};
     std::string difference = compare_aimed_outcome(*ended.outcome, aimed, options);

@@ -20,7 +20,7 @@ TEST(StopCheckTest, InterruptedSearchesEqualTheReference) {
   for (std::uint64_t seed = 1; seed <= (missing_probes.empty() ? kMinSeedCount : kMaxSeedCount);
        ++seed) {
     const RepresentationCheck check = check_planned_stops(seed);
-    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+    ASSERT_EQ(check.error + check.difference, "") << "seed=" << seed;
     std::erase_if(missing_probes, [&](const std::string& name) {
       return get_probe_counts()[name] > earlier_counts[name];
     });
