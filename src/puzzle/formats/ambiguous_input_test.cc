@@ -854,6 +854,13 @@ TEST(AmbiguousCsvTest, SkipsNoDateAmongTilePuzzles) {
               ElementsAre("b"));
 }
 
+TEST(AmbiguousCsvTest, SkipsNoCompleteTilesAmongOtherBoards) {
+  const std::string table = fmt::format("name,board,note\na,{},", kLotLine);
+  EXPECT_THAT(parse_error(table + "\"\nb,12/03/45,\""), HasSubstr("line 2: a quote merges"));
+  EXPECT_THAT(summarize_entries(table + "\n# 2,12/03/45"),
+              ElementsAre("a", HasSubstr("a comment with a date")));
+}
+
 TEST(AmbiguousCsvTest, IgnoresADateAmongBoardsOfAnotherSize) {
   const std::string rows = "# exported,15/03/24\nPack,15/03/24\nname,board\n# updated,15/03/24\nb,";
   for (const char* board : {"123/456/708", "1 2 3/4 5 6/7 0 8"})
@@ -915,7 +922,7 @@ TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
 
 TEST(AmbiguousCsvTest, ReadsDatesInAMultilineNote) {
   for (const std::string rows :
-       {"name,board,note\na,%,\"Tests\nAnn, 01/02/24, ok\nBob, 14/03/25, hard\"",
+       {"name,board,note\na,%,\"Tests\nAnn, 01/02/24, ok\nBob, 14/03/26, hard\"",
         "board,name,note\n%,a,\"Tested on\n01/02/24\"",
         "board,name,note\n%,a,\"Tested\n01/02/24, Bob, fine\""}) {
     EXPECT_EQ(parse_error(boost::replace_all_copy(rows, "%", kLotLine)), "") << rows;

@@ -169,7 +169,8 @@ KeyPredicate select_date_predicate(const CsvTable& table) {
   return std::ranges::all_of(boards, has_five_tiles) ? is_date_of_five_tiles : is_tile_date;
 }
 
-// Returns the predicate for a board inside quotes. Among tile puzzles, a date can be one too.
+// Returns the predicate for a board inside quotes. A date can be one too: among tile puzzles, or
+// if its digits are complete tiles.
 KeyPredicate select_board_predicate(std::span<const TextLine> lines) {
   const auto has_tile_date = [](const TextLine& line) {
     return std::ranges::any_of(split_leading_line(line.text), is_tile_date);
@@ -179,7 +180,9 @@ KeyPredicate select_board_predicate(std::span<const TextLine> lines) {
       !list_date_sized_boards(CsvTable(lines, kBoardColumn, is_probable_board,
                                        /*required_column_count=*/1, PuzzleFormat::kCarCsv))
            .empty();
-  return can_hide_tile_date ? is_probable_board_or_tile_date : is_probable_board;
+  if (can_hide_tile_date) return is_probable_board_or_tile_date;
+  return
+      [](std::string_view text) { return is_probable_board(text) || is_date_of_five_tiles(text); };
 }
 
 // The board column needs less evidence of a board than other fields: a horizontal vehicle, and
@@ -251,15 +254,20 @@ bool BoardTable::is_leading_row(std::string_view line) const {
 }
 
 bool BoardTable::can_be_dated_comment(const CsvRecord& record) const {
-  return is_board_date_ != nullptr && board_column_ < record.size() &&
-         is_board_date_(record[board_column_].text) && is_comment_record(record, board_column_);
+  if (board_column_ >= record.size() || !is_comment_record(record, board_column_)) return false;
+  const std::string& board = record[board_column_].text;
+  const std::string_view name = record[0].text;
+  const bool is_card_number = name.size() > 2 && name.size() < 6 && parse_integer(name.substr(2));
+  return (is_board_date_ != nullptr && is_board_date_(board)) ||
+         (!is_format_confirmed_ && is_card_number && is_date_of_five_tiles(board));
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
     : table_(lines, kBoardColumn, select_board_predicate(lines), /*required_column_count=*/1,
              format),
       board_column_(table_.get_column(kBoardColumn)),
-      is_board_date_(format == PuzzleFormat::kCarCsv ? nullptr : select_date_predicate(table_)),
+      is_format_confirmed_(format == PuzzleFormat::kCarCsv),
+      is_board_date_(is_format_confirmed_ ? nullptr : select_date_predicate(table_)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
       positions_column_(

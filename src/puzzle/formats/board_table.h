@@ -28,11 +28,12 @@ class BoardTable {
                                std::vector<TextLine>& start_rows) const;
 
  private:
-  // True for a record such as "# 1,12/03/45" among tile puzzles.
+  // True for a record such as "# 1,12/03/45", or with any comment among tile puzzles.
   [[nodiscard]] bool can_be_dated_comment(const CsvRecord& record) const;
 
   CsvTable table_;
   std::size_t board_column_;
+  bool is_format_confirmed_;
   KeyPredicate is_board_date_;  // Null if no date can be a board.
   std::optional<std::size_t> name_column_;
   std::optional<std::size_t> moves_column_;

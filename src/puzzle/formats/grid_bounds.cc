@@ -6,6 +6,7 @@
 #include <array>
 
 #include "puzzle/formats/outer_line.h"
+#include "puzzle/formats/prose.h"
 
 namespace neroli {
 namespace {
@@ -214,8 +215,7 @@ bool is_set_apart(std::string_view prefix, std::string_view suffix) {
     return suffix.empty() && (trim_whitespace(prefix).ends_with(':') || prefix.ends_with("  ") ||
                               prefix.ends_with('\t'));
   }
-  return suffix.starts_with("  ") || suffix.starts_with('\t') ||
-         trim_whitespace(suffix).find_first_of("#/;%<") == 0;
+  return begins_comment(suffix);
 }
 
 // True if `line`, which `grid` omits, has a second reading as a row with a label or a comment:

@@ -178,6 +178,13 @@ TEST(GridBoundsTest, NamesAnOuterRowThatHasAComment) {
   }
 }
 
+TEST(GridBoundsTest, NamesAMistypedOrFramedRowThatHasAComment) {
+  for (const char* text : {"bcd   # warm-up\nefgh\ne..i", "8,2, the top\n1,5,6\n7,.,3",
+                           "|BB.| top row\n|AA.>\n|...|"}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("line 1: ")) << text;
+  }
+}
+
 TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {
   for (const char* text : {"#DIV/0!,1,3\n7,2,5\n8,0,6", "4,1,3\n7,0,5\n8,#REF!,6"})
     EXPECT_THAT(parse_error(text), HasSubstr("\"#")) << text;

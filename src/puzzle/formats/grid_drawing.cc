@@ -5,6 +5,8 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <utility>
 
+#include "puzzle/formats/prose.h"
+
 namespace neroli {
 namespace {
 
@@ -148,6 +150,17 @@ void check_no_inner_rule(const TextLine& row) {
                           {.line = row.number});
 }
 
+// Such a row does not end with its side, so it would mark an exit.
+void check_no_text_after_frame(const TextLine& row) {
+  const RowCells characters = split_characters(trim_whitespace(row.text));
+  const auto is_side = [](std::string_view character) { return is_in_set(character, kFrameSides); };
+  if (std::ranges::count_if(characters, is_side) != 2) return;
+  const std::string_view side = *std::find_if(characters.rbegin(), characters.rend(), is_side);
+  if (collect_words({side.end(), row.text.end()}).empty()) return;
+  throw add_text_position({"", "text follows the frame; move it to a line of its own"},
+                          {.line = row.number});
+}
+
 void remove_line_frame(GridDrawing& drawing) {
   std::vector<TextLine>& rows = drawing.rows;
   if (std::ranges::count_if(rows, begins_with_frame_side, &TextLine::text) < 2) return;
@@ -167,6 +180,7 @@ void remove_line_frame(GridDrawing& drawing) {
     rows.pop_back();
   }
   for (std::size_t index = 1; index + 1 < rows.size(); ++index) check_no_inner_rule(rows[index]);
+  std::ranges::for_each(rows, check_no_text_after_frame);
   const TextLine first_row = rows.front();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     std::string_view text = trim_whitespace(rows[index].text);

@@ -114,18 +114,20 @@ RowCells list_leading_characters(std::string_view field, const ReferenceRows& ro
   return split_characters(field);
 }
 
-// True if the first cells of `text`, before any word, are a whole row. Over half a row suffices if
-// a symbol or a piece shows that they are cells.
+// True if the first cells of `text`, before any word, are a whole row. It can lack a cell if it has
+// tokens or a comment, and almost half of them if a symbol or a piece shows that they are cells.
 bool begins_with_row(std::string_view text, const ReferenceRows& rows) {
   const RowCells fields = split_fields(text, " \t,;:\"()[]");
   if (fields.empty()) return false;
   const RowCells cells = rows.has_tokens ? list_leading_tokens(fields, rows)
                                          : list_leading_characters(fields[0], rows);
+  if (cells.size() < 2) return false;
+  const bool can_lack_cell = rows.has_tokens || begins_comment({cells.back().end(), text.end()});
   const bool has_piece_or_symbol = std::ranges::adjacent_find(cells) != cells.end() ||
                                    !std::ranges::all_of(cells, is_piece_label) ||
                                    count_continued_cells(cells, rows) > 0;
-  return cells.size() > 1 && (cells.size() >= rows.neighbor.size() ||
-                              (has_piece_or_symbol && 2 * cells.size() > rows.neighbor.size()));
+  return cells.size() + (can_lack_cell ? 1 : 0) >= rows.neighbor.size() ||
+         (has_piece_or_symbol && 2 * cells.size() > rows.neighbor.size());
 }
 
 bool is_cell(std::string_view text, const ReferenceRows& rows) {

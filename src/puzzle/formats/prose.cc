@@ -83,6 +83,11 @@ bool has_non_ascii_word(std::string_view text) {
   return characters.size() > 1;
 }
 
+bool begins_comment(std::string_view text) {
+  return text.starts_with("  ") || text.starts_with('\t') ||
+         trim_whitespace(text).find_first_of("#/;%<") == 0;
+}
+
 bool is_numbered_name(std::string_view text) {
   static const std::regex name_pattern(R"((#|[A-Za-z]+[-_.#]? ?)\d+(\.\d+)?)");
   return text.size() <= kMaxAnalyzedBytes &&

@@ -14,6 +14,9 @@ std::string collect_words(std::string_view text);
 // True if `text` has two different non-ASCII characters. One alone can be a symbol for a cell.
 bool has_non_ascii_word(std::string_view text);
 
+// True if a wide gap or a marker, such as "#" or "<-", sets `text` apart from what precedes it.
+bool begins_comment(std::string_view text);
+
 // True for text such as "Lv-1", "No. 5", "V1.0" or "#12".
 bool is_numbered_name(std::string_view text);
 
