@@ -8,6 +8,7 @@ Two ditto marks in one row shifted its `metric` into another column.
 **Cause.** Three predicates tried to tell such rows from a note that cites a board. Both have the same bytes.
 
 **Fix.** One rule replaces them and the warning: a quoted line that has a board, or a car's fields, in their own columns is an error.
+Complete tiles that are also a date, such as `12/03/45`, count as a board there, and after a card number such as `# 2`.
 
 **Cost.** A note with a line such as `v1, BOARD` needs `--format csv`.
 

@@ -28,4 +28,5 @@ add_known_bug(long_solution_reply deterministic "insufficient_memory" long_solut
 add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
 add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
 add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
+add_known_bug(mistyped_row_with_comment deterministic "exit_status=0" mistyped_row_with_comment.py)
 add_known_bug(expired_list_cursor deterministic "cursor has expired" expired_list_cursor.py)
