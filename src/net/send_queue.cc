@@ -20,6 +20,7 @@ void SendQueue::push_message(std::size_t stream, std::string message,
   CHECK(message.size() <= kMaxMessageSize, "stream={}: message size {} exceeds {}", stream,
         message.size(), kMaxMessageSize);
   byte_count_ += sizeof(QueuedMessage) + message.size();
+  if (get_queue_index(stream) == 1) shared_queue_bytes_ += message.size();
   queues_[get_queue_index(stream)].push_back(
       {.stream = stream, .payload = std::move(message), .reservation = std::move(reservation)});
 }
@@ -38,6 +39,7 @@ void SendQueue::pop_frames(std::uint64_t cluster_id, std::size_t target_size, st
       message.sent_size += payload.size();
       if (message.sent_size < message.payload.size()) return;
       byte_count_ -= sizeof(QueuedMessage) + message.payload.size();
+      if (get_queue_index(message.stream) == 1) shared_queue_bytes_ -= message.payload.size();
       if (message.stream == kDataStream) {
         unacknowledged_messages_.splice(unacknowledged_messages_.end(), queue, queue.begin());
       } else {

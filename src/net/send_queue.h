@@ -40,6 +40,10 @@ class SendQueue {
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   // Counts the unsent messages, with a fixed overhead for each, so it is 0 only without any.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  // Counts the bytes behind the first message of the channels without flow control.
+  [[nodiscard]] std::size_t get_backlog_bytes() const {
+    return queues_[1].empty() ? 0 : shared_queue_bytes_ - queues_[1].front().payload.size();
+  }
 
  private:
   struct QueuedMessage {
@@ -53,6 +57,7 @@ class SendQueue {
   std::list<QueuedMessage> unacknowledged_messages_;  // Sent; they precede those of the last queue.
   std::uint64_t first_sequence_;
   std::size_t byte_count_ = 0;
+  std::size_t shared_queue_bytes_ = 0;  // The payloads of queues_[1].
 };
 
 }  // namespace neroli

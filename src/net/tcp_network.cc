@@ -58,6 +58,7 @@ struct Peer {
   DataReceipt receipt;                     // Of the boot of `hello`.
   bool is_resending = false;  // It has kept messages of a failed connection, and none has arrived.
   SteadyClock::time_point close_time;
+  SteadyClock::time_point backlog_start_time;  // Valid while its send queue has a backlog.
   bool is_neighbor = false;
   bool was_lost = false;
   std::uint64_t dial_count = 0;
@@ -120,6 +121,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
     ++counters_.messages_sent;
     Peer& peer = get_peer(receiver);
+    limit_backlogs(peer, message.size());
     SendQueue& queue = peer.get_send_queue();
     const MemoryAccountant& accountant = options_.memory_accountant;
     if (queue.get_byte_count() > accountant.get_headroom_bytes() &&
@@ -476,6 +478,28 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       schedule_dial(peer_id, SteadyClock::now() + peer.redial_delay);
       peer.redial_delay = std::min(2 * peer.redial_delay, kMaxRedialDelay);
     }
+  }
+
+  // While memory is short, all paused or slow peers together can hold only half of the headroom.
+  // The protocols repair what the closed connection loses.
+  void limit_backlogs(Peer& receiver, std::size_t added_bytes) {
+    constexpr Duration kStallTimeout = std::chrono::seconds(1);
+    const SteadyClock::time_point now = SteadyClock::now();
+    if (receiver.get_send_queue().get_backlog_bytes() == 0) receiver.backlog_start_time = now;
+    const MemoryAccountant& accountant = options_.memory_accountant;
+    if (now - receiver.backlog_start_time < kStallTimeout ||
+        added_bytes <= accountant.get_available_bytes(MemoryClass::kEvictable))
+      return;
+    std::size_t total_bytes = 0;
+    std::pair<std::size_t, NodeId> longest_backlog;
+    for (auto& [peer_id, peer] : peers_) {
+      if (now - peer.backlog_start_time < kStallTimeout) continue;
+      const std::size_t byte_count = peer.get_send_queue().get_backlog_bytes();
+      total_bytes += byte_count;
+      longest_backlog = std::max(longest_backlog, {byte_count, peer_id});
+    }
+    if (total_bytes > accountant.get_headroom_bytes() / 2)
+      drop_link_and_notify(longest_backlog.second, "the peer does not keep up with its messages");
   }
 
   // The handlers run in a later turn of the event loop.

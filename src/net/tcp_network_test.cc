@@ -7,6 +7,7 @@
 #include <deque>
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/probe.h"
@@ -541,6 +542,22 @@ TEST_F(TcpNetworkTest, FullSendQueueFailsTheConnectionAfterTheCall) {
   ASSERT_TRUE(wait_until([&] { return !node.disconnects.empty(); }));
   EXPECT_THAT(node.disconnects, Contains(1));
   expect_delivery(0, 1);
+}
+
+TEST_F(TcpNetworkTest, StalledPeerLosesItsConnectionBeforeItsBacklogTakesTheHeadroom) {
+  constexpr std::size_t kHeadroomBytes = 64 << 20;
+  TcpNetworkOptions options = create_options(0);
+  options.memory_accountant = MemoryAccountant(kHeadroomBytes, kHeadroomBytes);
+  const TestNode& node = start_node(options);
+  start_node(1);
+  expect_delivery(0, 1);
+  for (int index = 0; index < 40; ++index) node.send_message(1, std::string(1 << 20, 'x'));
+  EXPECT_GT(options.memory_accountant.get_reserved_bytes(), kHeadroomBytes / 2);
+  // No event loop runs meanwhile, so the peer reads nothing.
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  node.send_message(1, "after the stall");
+  EXPECT_LT(options.memory_accountant.get_reserved_bytes(), 1 << 20);
+  ASSERT_TRUE(wait_until([&] { return !node.disconnects.empty(); }));
 }
 
 TEST_F(TcpNetworkTest, ReportsAPortInUse) {
