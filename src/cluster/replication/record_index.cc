@@ -65,6 +65,23 @@ std::size_t RecordIndex::Bucket::count_allocated_bytes() const {
   return (entries.capacity() * sizeof(Entry)) + (slots.capacity() * sizeof(Slot)) + text.capacity();
 }
 
+std::size_t RecordIndex::Bucket::count_text_bytes(const Entry& entry) const {
+  return entry.name_size + entry.tag_size +
+         (entry.has_owner ? 1 + view_entry(entry).owner.size() : 0);
+}
+
+void RecordIndex::Bucket::compact_text() {
+  if (unused_text_bytes <= text.size() / 8) return;
+  std::vector<char> used_text;
+  used_text.reserve(text.size() - std::exchange(unused_text_bytes, 0));
+  for (Entry& entry : entries) {
+    const std::string_view entry_text(text.data() + entry.text_offset, count_text_bytes(entry));
+    entry.text_offset = used_text.size();
+    used_text.insert(used_text.end(), entry_text.begin(), entry_text.end());
+  }
+  text = std::move(used_text);
+}
+
 RecordIndex::Entry& RecordIndex::Bucket::find_or_add_entry(const JobId& id) {
   if (const auto index = find_entry_index(id)) return entries[*index];
   reserve_elements(slots, 1);
@@ -90,6 +107,7 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   if (const ListedJob job = bucket.view_entry(entry);
       job.name != (entry.is_name_truncated ? prefix : summary.name) || job.tag != summary.tag ||
       job.owner != summary.owner) {
+    bucket.unused_text_bytes += bucket.count_text_bytes(entry);
     const bool keeps_suffix = summary.name.size() - prefix.size() <= free_name_suffix_bytes_;
     const std::string_view name = keeps_suffix ? summary.name : prefix;
     free_name_suffix_bytes_ -= name.size() - prefix.size();
@@ -103,6 +121,7 @@ void RecordIndex::insert_record(const StoredRecord& record) {
     bucket.text.insert(bucket.text.end(), name.begin(), name.end());
     bucket.text.insert(bucket.text.end(), summary.tag.begin(), summary.tag.end());
     bucket.text.insert(bucket.text.end(), owner.begin(), owner.end());
+    bucket.compact_text();
   }
   byte_count_ += bucket.count_allocated_bytes();
   entry.is_name_truncated = entry.name_size < summary.name.size();

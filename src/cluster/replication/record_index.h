@@ -103,11 +103,15 @@ class RecordIndex {
     [[nodiscard]] std::optional<std::size_t> find_entry_index(const JobId& id) const;
     [[nodiscard]] ListedJob view_entry(const Entry& entry) const;
     [[nodiscard]] std::size_t count_allocated_bytes() const;
+    [[nodiscard]] std::size_t count_text_bytes(const Entry& entry) const;
     Entry& find_or_add_entry(const JobId& id);
+    // Removes the texts that no entry has, once they are an eighth of `text`.
+    void compact_text();
 
     std::vector<Entry> entries;
     std::vector<Slot> slots;  // One per entry, ascending by ID.
     std::vector<char> text;
+    std::size_t unused_text_bytes = 0;
   };
 
   [[nodiscard]] const Entry* find_entry(const JobId& id) const;

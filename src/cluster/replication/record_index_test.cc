@@ -38,6 +38,29 @@ StoredRecord create_random_record(std::mt19937& random) {
   return record;
 }
 
+TEST(RecordIndexTest, FreesTheNamesOfDeletedJobs) {
+  constexpr std::size_t kJobCount = 20'000;
+  constexpr std::size_t kNameSize = 128;
+  std::mt19937 random(1);
+  RecordIndex index;
+  std::vector<StoredRecord> records(kJobCount);
+  for (StoredRecord& record : records) {
+    record = create_random_record(random);
+    record.summary.name.resize(kNameSize, 'n');
+    record.summary.owner = std::to_string(random());
+    index.insert_record(record);
+  }
+  const std::size_t byte_count = index.get_byte_count();
+  for (StoredRecord& record : records) {
+    record.version.state = RecordState::kDeleted;
+    record.summary.name = record.summary.tag = "";
+    index.insert_record(record);
+  }
+  EXPECT_LT(index.get_byte_count(), byte_count - (kJobCount * kNameSize * 3 / 4));
+  for (const StoredRecord& record : records)
+    ASSERT_EQ(index.get_owner(record.id), record.summary.owner);
+}
+
 TEST(RecordIndexTest, PagesEqualTheSortedSelectionInEveryOrder) {
   std::mt19937 random(1);
   RecordIndex index;
