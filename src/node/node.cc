@@ -121,7 +121,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
   if (compute_executor_.get_thread_count() == 1) share_allocator_arena();
-  if (options_.memory_limit_bytes / compute_executor_.get_thread_count() < kMinFastAllocatorBytes) {
+  // Short work adds a second thread.
+  const std::size_t thread_count = std::max<std::size_t>(compute_executor_.get_thread_count(), 2);
+  if (options_.memory_limit_bytes / thread_count < kMinFastAllocatorBytes) {
     minimize_allocator_overhead();
   }
   environment_.boot_id = random_generator_() | 1U;
