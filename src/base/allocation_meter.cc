@@ -8,6 +8,8 @@
 #include <new>
 #include <utility>
 
+#include "base/memory_reserve.h"
+
 namespace neroli {
 namespace {
 
@@ -46,8 +48,7 @@ void* allocate_heap_bytes(std::size_t byte_count) {
   } else if (const AllocationHook hook = allocation_hook.load(std::memory_order_relaxed)) {
     bytes_until_hook = hook(byte_count);
   }
-  void* const allocation = std::malloc(std::max<std::size_t>(byte_count, 1));
-  if (allocation == nullptr) throw std::bad_alloc();
+  void* const allocation = allocate_or_throw(byte_count);
   if (meter != nullptr) meter->byte_count_ += get_allocated_size(allocation);
   return allocation;
 }

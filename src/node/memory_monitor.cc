@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/allocation_meter.h"
+#include "base/memory_reserve.h"
 #include "node/process.h"
 
 namespace neroli {
@@ -84,6 +85,11 @@ std::uint64_t MemoryMonitor::measure_unreserved_bytes(std::uint64_t resident_byt
 }
 
 void MemoryMonitor::check_pressure() {
+  // It holds what the running tasks allocate until they next check is_memory_exhausted.
+  const std::uint64_t reserve_mebibytes = environment_.memory_accountant.get_headroom_bytes() >> 20;
+  restore_memory_reserve(reserve_mebibytes << 20);
+  // The process has grown since the first reserve was mapped, so only a part may still fit.
+  restore_memory_reserve(reserve_mebibytes << 18);
   const std::uint64_t resident_bytes = get_process_usage().resident_bytes;
   const std::uint64_t percent = 100 * resident_bytes / environment_.memory_limit_bytes;
   const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval

@@ -2,8 +2,10 @@
 
 import json
 import random
+import re
 import resource
 import tempfile
+from pathlib import Path
 
 from support import (
     BINARY,
@@ -38,8 +40,15 @@ class LimitsTest(CommandTest):
     def has_position_files(self):
         return any(self.config.parent.glob("node-*/positions/*"))
 
+    def solve_on_nodes(self, *arguments, expected_status=0):
+        """`solve` ignores NEROLI_CONFIG."""
+        [job] = self.run_json(
+            "solve", *arguments, "--config", self.config, expected_status=expected_status
+        )
+        return job
+
     def assert_exceeds_max_positions(self, puzzle, max_positions):
-        [job] = self.run_json("solve", puzzle, "--max-positions", max_positions, expected_status=1)
+        job = self.solve_on_nodes(puzzle, "--max-positions", max_positions, expected_status=1)
         self.assertIn(f"max_positions={max_positions}", job["error"])
 
     def assert_peak_memory_within_limit(self):
@@ -62,7 +71,7 @@ class LimitsTest(CommandTest):
     def test_max_positions_counts_only_distinct_positions(self):
         self.start_nodes(1)
         puzzle = self.write_open_board(12, 2)
-        [job] = self.run_json("solve", puzzle, "--max-positions", 144 * 143)
+        job = self.solve_on_nodes(puzzle, "--max-positions", 144 * 143)
         self.assertEqual(job["result"]["reachable_positions"], 144 * 143)
         self.assert_exceeds_max_positions(puzzle, 144 * 143 - 1)
 
@@ -71,7 +80,7 @@ class LimitsTest(CommandTest):
         puzzles = [self.write_open_board(32, piece_count) for piece_count in (255, 254, 8)]
         jobs = [self.run_json("submit", puzzle)[0] for puzzle in puzzles]
         wait_until(self.has_position_files, "the searches spill")
-        self.assert_expected_result(HUARONG_DAO, self.run_json("solve", HUARONG_DAO)[0]["result"])
+        self.assert_expected_result(HUARONG_DAO, self.solve_on_nodes(HUARONG_DAO)["result"])
         for job in jobs:
             self.run_neroli("cancel", job["id"])
         wait_until(lambda: not self.has_position_files(), "the tasks have released their runs")
@@ -135,6 +144,26 @@ class LimitsTest(CommandTest):
         for estimates in (job["progress"], forecast):
             self.assertGreater(estimates["estimated_memory_bytes"], 256 << 20)
             self.assertGreater(estimates["estimated_disk_bytes"], 256 << 20)
+
+    def test_refused_allocation_ends_the_search_but_not_the_node(self):
+        resources = ("--threads", 2, "--memory", "2GiB")
+        config = self.start_cluster("cluster", 1, resources)
+        [process_id] = find_processes(config.parent)
+        self.run_json("solve", HUARONG_DAO, "--config", config)
+        status = Path(f"/proc/{process_id}/status").read_text()
+        limit_bytes = (int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10) + (10 << 20)
+        resource.prlimit(process_id, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+
+        puzzle = self.write_open_board(5, 24, "step")
+        [job] = self.run_json("solve", puzzle, "--config", config, expected_status=1)
+        self.assertIn("refused an allocation", job["error"])
+        self.assertEqual(find_processes(config.parent), [process_id])
+
+        def can_search():
+            arguments = ("solve", HUARONG_DAO, "--force", "--config", config)
+            return self.run_neroli(*arguments, expected_status=None).returncode == 0
+
+        wait_until(can_search, "the node runs searches again")
 
     def test_fits_the_address_space_limit(self):
         process = self.run_program(

@@ -1,25 +1,23 @@
 """A search whose allocation fails must not end its node.
 
-The limit on the node's data segment falls far below --memory after its start.
+The limit on the node's data segment falls below what it uses, even without its reserve.
 --control leaves the limit unchanged.
 """
 
-import re
 import resource
-from pathlib import Path
 
 import harness
+
+LIMIT_BYTES = 1 << 20
 
 
 def check_promise(arguments):
     cluster = harness.Cluster(["2GiB"], thread_count=2)
     cluster.submit_job(0, harness.read_workload("small-tokens"), wait=30)
     process = cluster.processes[0]
-    if not arguments.control:
-        status = Path(f"/proc/{process.pid}/status").read_text()
-        limit_bytes = int(re.search(r"VmData:\s*(\d+)", status)[1]) * 1024 + (10 << 20)
-        resource.prlimit(process.pid, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
     job = cluster.submit_job(0, harness.read_workload("sliding-piece-150m"))
+    if not arguments.control:
+        resource.prlimit(process.pid, resource.RLIMIT_DATA, (LIMIT_BYTES, LIMIT_BYTES))
     harness.wait_until(
         lambda: (
             process.poll() is not None

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/memory_reserve.h"
 #include "base/probe.h"
 
 namespace neroli {
@@ -141,11 +142,20 @@ void enforce_position_limit(const RoundInput& input, std::uint64_t position_coun
   throw PositionLimitError();
 }
 
+// The member leaves the search like one with a full disk, which frees its runs.
+void require_system_memory() {
+  if (!is_memory_exhausted()) return;
+  throw StorageError(
+      "the system has refused an allocation below --memory; lower --memory, or raise the limits of "
+      "the process");
+}
+
 StepOutput run_stoppable_step(const RoundInput& input, StepInput step) {
   std::uint64_t expanded_count = 0;
   step.report_progress = [&](std::uint64_t position_count, std::span<const KeyWord> keys) {
     expanded_count += position_count;
     step.throw_if_stopped();
+    require_system_memory();
     enforce_position_limit(input, position_count, keys);
   };
   try {
@@ -182,6 +192,7 @@ std::vector<OwnedRun> compact_candidates(const RoundInput& input, const StepTask
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs) {
   enforce_position_limit(input, 0, {});
+  require_system_memory();
   const LowerBound* const bound = input.load_bound();
   if (input.step_options.bound_choice && bound == nullptr)
     throw CorruptDataError("this node cannot reproduce the tables of the driver's bound");

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include <new>
+#include "base/memory_reserve.h"
 
 namespace neroli {
 namespace {
@@ -20,9 +20,7 @@ void KeyBuffer::grow_capacity(std::size_t word_count) {
   const std::size_t byte_count = (min_byte_count + alignment - 1) / alignment * alignment;
   // For a small array, aligned_alloc is several times slower than malloc.
   std::size_t allocated_bytes = byte_count + (is_huge ? 0 : alignment - 1);
-  void* const allocation =
-      is_huge ? std::aligned_alloc(alignment, allocated_bytes) : std::malloc(allocated_bytes);
-  if (allocation == nullptr) throw std::bad_alloc();
+  void* const allocation = allocate_or_throw(allocated_bytes, is_huge ? alignment : 0);
   void* first = allocation;
   std::unique_ptr<KeyWord, Deallocator> words(
       static_cast<KeyWord*>(std::align(alignment, byte_count, first, allocated_bytes)),

@@ -3,7 +3,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <new>
+
+#include "base/memory_reserve.h"
 
 namespace neroli {
 
@@ -15,8 +16,7 @@ void WordArray::grow_array(std::size_t min_byte_count) {
   const std::size_t spare_bytes = has_huge_pages ? 0 : min_byte_count / 4;
   const std::size_t byte_count = (min_byte_count + spare_bytes + alignment - 1) & -alignment;
   std::unique_ptr<std::uint32_t, Deleter> words(
-      static_cast<std::uint32_t*>(std::aligned_alloc(alignment, byte_count)));
-  if (!words) throw std::bad_alloc();
+      static_cast<std::uint32_t*>(allocate_or_throw(byte_count, alignment)));
   if (has_huge_pages) madvise(words.get(), byte_count, MADV_HUGEPAGE);
   std::fill(std::copy_n(words_.get(), byte_count_ / sizeof(std::uint32_t), words.get()),
             words.get() + (byte_count / sizeof(std::uint32_t)), 0);
