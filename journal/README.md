@@ -42,7 +42,7 @@ describes the current release.
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
 | [Step life](step-life.md), [open steps](open-steps.md) | How do steps overlap, free their input and survive a failure? |
-| [Step memory](step-memory.md), [idle threads](idle-threads.md) | Where do the memory and the time of a large search go? |
+| [Step memory](step-memory.md), [measured allocations](measured-allocations.md), [idle threads](idle-threads.md) | Where do the memory and the time of a large search go? |
 | [Admission queue](admission-queue.md) | Which phase of which job runs next? |
 | [Slowdown against 0.4.0](slowdown-against-0.4.0.md) | What did the fixes of 0.4.1 cost, and what came back? |
 | [Job overhead](job-overhead.md) | What does a small job pay beside its search? |

@@ -9,7 +9,7 @@ report of progress, like one with a full disk, so other nodes continue the searc
 
 **Cost.** Up to 256 MiB of address space, and one relaxed load per batch.
 
-**Still open.** The node exits if the reserve does not suffice: one allocation exceeds it, the limit lies further below the current size, or work outside a step, such as the
+**Still open** (`known_bug_failed_allocation`). The node exits if the reserve does not suffice: one allocation exceeds it, the limit lies further below the current size, or work outside a step, such as the
 construction of a bound, uses it up. SQLite, OpenSSL and Zstandard call `malloc` themselves, and do not take the reserve.
 
 **Test.** `test_refused_allocation_ends_the_search_but_not_the_node` in `cli_limits`.
