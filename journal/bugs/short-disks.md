@@ -23,6 +23,13 @@ no fair test of the five. The simulator shows the same: over 32 pauses in 8 sett
 **A wrong guess.** One checkpoint at the end of the shortage seemed enough. On real nodes, the first run had no whole checkpoint at the kill, and the second had one. I did not find which refusal caused that. A pending checkpoint is now replaced whenever another member resumes or the snapshots
 have halved, and each new one is offered again to the nodes that have refused the last.
 
-**Cost.** A job that is too large for its disks, and has also had a fault, runs once more before it fails.
+**Cost.** A job that is too large for its disks, and has also had a fault, runs up to three more times before it fails. So faults in four searches in a row can still fail one that fits.
+
+**Two regressions of the first version,** found by a new tester (a model).
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A second shortage of 0.2 s discarded a search at 64%. | The wait counted from the first shortage, with the search in between. | Only the delays of retries count. |
+| An oversized job started again forever while a worker kept restarting. | New starts had no bound, and each new worker counted as a disturbance. | There are at most three, and a new worker is none. |
 
 **What remains.** A full disk still excludes its node, so the cascade still happens and costs time. In a setting where even an undisturbed search fills a disk, whether the job completes depends on timing.

@@ -14,6 +14,8 @@ namespace {
 constexpr std::chrono::minutes kAbsentNodeTimeout{10};
 // Each retry recomputes the rejected step, so a mismatch that recurs this often is deterministic.
 constexpr std::uint32_t kMaxMismatchCount = 8;
+// Among many machines, almost every search is disturbed, also one that fits on no disks.
+constexpr std::uint64_t kMaxNewStartCount = 3;
 
 bool has_memory(const RecoverySituation& situation, const NodeCondition& node) {
   return node.capacity_bytes >= situation.min_capacity_bytes;
@@ -88,8 +90,8 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
                              is_repeated && situation.storage_wait_time >= kAbsentNodeTimeout;
   // Each retry can advance by a depth, so the waits end once they have cost as much as a new start.
   const bool is_new_start_cheaper =
-      has_majority_failed && situation.storage_wait_time > situation.search_time;
-  if (situation.is_disturbed && !unreadable_id &&
+      has_majority_failed && situation.total_retry_delay > situation.search_time;
+  if (situation.is_disturbed && situation.new_start_count < kMaxNewStartCount && !unreadable_id &&
       (have_all_failed || has_timed_out || is_new_start_cheaper))
     return {RecoveryAction::kStartAgain, cause};
   if (have_all_failed) return {RecoveryAction::kFail, fmt::format("{}; {}", cause, remedy)};

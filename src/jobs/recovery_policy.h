@@ -43,7 +43,9 @@ struct RecoverySituation {
   bool can_driver_idle = false;
   // A replay or the absence of a machine can have filled the disks.
   bool is_disturbed = false;
-  Duration search_time{};  // That a new start would discard.
+  std::uint64_t new_start_count = 0;  // Of earlier decisions for kStartAgain.
+  Duration total_retry_delay{};       // Unlike storage_wait_time, without the search in between.
+  Duration search_time{};             // That a new start would discard.
   // The attempts since the last progress whose data was inconsistent, and the last one's cause.
   std::uint32_t mismatch_count = 0;
   std::string mismatch_detail = {};
@@ -68,8 +70,8 @@ struct RecoveryDecision {
 // Decides how a job continues on its driver. The fittest node drives. Fitness is, in this order:
 // being able to run the job, having min_capacity_bytes, not stopping, and not leaving. If that node
 // is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
-// Full disks fail only an undisturbed search. A job also fails if its attempts keep ending in a
-// mismatch. Performs no I/O and reads no clock.
+// Full disks fail only a search that is undisturbed, or that has had three new starts. A job also
+// fails if its attempts keep ending in a mismatch. Performs no I/O and reads no clock.
 RecoveryDecision decide_recovery(const RecoverySituation& situation);
 
 // One way for a search to reach its newest state again: the members replay the lost parts of some

@@ -60,9 +60,10 @@ TEST_F(RecoveryPolicyTest, DisturbedSearchWaitsForDiskSpaceAsLongAsItHasRun) {
   crash_node(2);
   for (const NodeId node_id : {0, 1, 0, 1}) fail_disk(node_id);
   situation.is_disturbed = true;
-  situation.search_time = situation.storage_wait_time = 2min;
+  situation.storage_wait_time = 5min;
+  situation.search_time = situation.total_retry_delay = 2min;
   EXPECT_EQ(get_action(), kWaitForStorage);
-  situation.storage_wait_time += 1s;
+  situation.total_retry_delay += 1s;
   EXPECT_EQ(get_action(), kStartAgain);
 }
 

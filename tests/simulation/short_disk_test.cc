@@ -1,6 +1,6 @@
 // Faults in searches that barely fit their disks. Durations are simulated time.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <optional>
 
@@ -81,6 +81,43 @@ TEST_P(ShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
   job.simulator.crash_node(2);
   EXPECT_LT(job.verify_result(0).positions_expanded,
             get_large_job_puzzle().result.reachable_positions * 13 / 10);
+}
+
+TEST_P(ShortDiskTest, SecondBriefShortageDoesNotDiscardTheSearch) {
+  RunningJob job(create_scenario(3, 1), 15);
+  const auto fill_disks_briefly = [&] {
+    const std::uint64_t wait_count = job.count_probes("engine.wait_for_capacity");
+    // The driver's disk fills last, so that the same node decides both times.
+    for (const NodeId node_id : {1, 2}) job.simulator.get_disk(node_id).set_capacity(0);
+    job.wait_for_job(0, [](const Job& shown) { return shown.progress.value().node_count == 1; });
+    limit_node_disks(job, 0);
+    ASSERT_TRUE(job.simulator.run_until(
+        [&] { return job.count_probes("engine.wait_for_capacity") > wait_count; }, 5min));
+    limit_node_disks(job, Disk::kUnlimitedCapacity);
+  };
+  fill_disks_briefly();
+  job.wait_for_depth(0, 40);
+  job.simulator.pause_node(2);
+  job.simulator.run_for(5s);
+  job.simulator.resume_node(2);
+  job.wait_for_depth(0, 80);
+  fill_disks_briefly();
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.start_again_with_empty_disks"), 0);
+}
+
+TEST_P(ShortDiskTest, JobThatFitsOnNoDisksFailsAlthoughEachOfItsSearchesLosesANode) {
+  RunningJob job(create_scenario(3, 6000), 1);
+  limit_node_disks(job, 0);
+  const auto count_starts = [&] { return job.count_probes("engine.start_again_with_empty_disks"); };
+  for (std::uint64_t count = 0; count < 6 && !job.wait_for_depth(0, 0).has_ended(); ++count) {
+    job.simulator.run_for(2s);
+    job.simulator.restart_node(2);
+    job.wait_for_job(0,
+                     [&](const Job& shown) { return shown.has_ended() || count_starts() > count; });
+  }
+  EXPECT_THAT(job.wait_for_depth(0, 0).error, ::testing::HasSubstr("nodes cannot store"));
+  EXPECT_EQ(count_starts(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Representations, ShortDiskTest, ::testing::Values(std::nullopt, 20));

@@ -104,6 +104,7 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
           "or submit the puzzle with representation=auto",
       .memory_wait_time = now - memory_wait_start_time_.value_or(now),
       .storage_wait_time = now - storage.first_decline_time.value_or(now),
+      .total_retry_delay = storage.retry_count * kStorageRetryDelay,
       .search_time =
           std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),
       .mismatch_count = failure_policy_.get_mismatch_count(),
@@ -114,6 +115,8 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
   for (const auto& [node_id, time] : node_.get_absence_times())
     situation.nodes.at(node_id).absence_time = time;
   const wire::InviteReply& own_reply = input.replies.at(environment_.node_id);
+  if (own_reply.has_storage_failure())
+    situation.new_start_count = get_sum(recover_counters(input, 0), kNewStartCounter);
   situation.can_driver_idle = input.members.size() - input.draining_node_count > 1 &&
                               own_reply.storage_failure().cause() == wire::FAILURE_CAUSE_DISK &&
                               own_reply.storage_failure_count() < kMaxIdleStorageFailureCount;
@@ -278,7 +281,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
   }
   outage_start_time_.reset();
-  discards_search_ = false;
+  if (std::exchange(discards_search_, false)) add_sum(plan.counters, kNewStartCounter, 1);
   if (plan.is_recovery) {
     record_probe("engine.recovery");
     ++environment_.search_metrics.recovery_count;

@@ -484,9 +484,11 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   MemberJob& job = *get_job(call.job_id());
   if (call.invite().discards_search() && call.invite().lists_entries())
     discard_search(job, call.invite().attempt_id());
-  job.counters->is_disturbed = job.counters->is_disturbed.value_or(call.invite().lists_entries());
+  job.counters->is_disturbed = job.counters->is_disturbed.value_or(call.invite().lists_entries() &&
+                                                                   !environment_.is_worker());
   StorageFailures& storage = job.counters->storage_failures;
-  if (call.invite().retries_storage()) storage.last.reset();
+  if (call.invite().retries_storage() && std::exchange(storage.last, std::nullopt))
+    ++storage.retry_count;
   const auto answer = std::make_shared<wire::InviteReply>();
   answer->set_is_disk_unreadable(
       job.counters->read_errors.is_disk_unreadable(environment_.clock->get_time()));

@@ -43,6 +43,7 @@ enum Counter : std::uint8_t {
   kMassLossCounter,            // Recoveries on fewer than half as many members.
   kNodeCheckpointCounter,      // The part of kCopiedCheckpointCounter that a node stores.
   kLogGapCounter,              // Members for which SearchLog::has_gap holds.
+  kNewStartCounter,            // Starts at depth 0 with Invite.discards_search.
 };
 
 // An absent element reads as zero.

@@ -24,6 +24,7 @@ struct StorageFailures {
 
   std::optional<wire::Failure> last;  // The node takes no work until a driver clears it.
   std::uint32_t count = 0;            // Those at no greater progress than max_progress.
+  std::uint32_t retry_count = 0;      // How often a driver has cleared `last` after a wait.
   std::uint64_t max_progress = 0;
   std::optional<TimePoint> first_decline_time;  // When one first kept this node from driving.
 };
@@ -109,8 +110,8 @@ struct JobCounters {
   Duration reported_wait_time{};  // Its wait_time at the last report.
   StorageFailures storage_failures;
   // True if the search has lost a machine or data since its start, or since Invite.discards_search,
-  // or if this process has first heard of it in a recovery. Its disks can then have filled although
-  // an undisturbed search would fit. Unset until the node hears of the search.
+  // or if a node's process has first heard of it in a recovery. Its disks can then have filled
+  // although an undisturbed search would fit. Unset until the node hears of the search.
   std::optional<bool> is_disturbed;
   std::uint64_t discarding_attempt_id = 0;  // The last one with Invite.discards_search.
   ReadErrors read_errors;
