@@ -10,7 +10,7 @@
 | `submit_job(wait=3600)` blocked on a paused node, and `wait_for_job(timeout=10)` timed out on a complete job. | One attempt took the whole wait. | A wait is a series of 2 s polls, and a timeout applies after a pass over the nodes. |
 | Python rejected an intermediate or own certificate in `http_ca_file`. | It required a chain to a root. | It permits a partial chain. |
 | Python refused `ferry-6x6.csv`. | It dropped the file's name, which has the board's size. | The name is the default of `name`. |
-| A Python client stopped working after `rotate token`, or after a resize that removed its nodes. | It read the files once. | It reads them again after a pass without an answer. |
+| A Python client stopped working after `rotate token` or `rotate certificate`, or after a resize that removed its nodes. | It read the files once. | It reads them again after a pass without an answer. |
 | Python retried for 60 s when every proxy refused a request with 413. | It took that for another server. | A majority of such replies is a refusal. |
 
 **Cost.** A waiting Python client sends a request every 2 s instead of every 10 s.

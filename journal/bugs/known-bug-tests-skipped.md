@@ -14,4 +14,4 @@ Three tests had failed now and then for open bugs of the engine. Until those are
 | --- | --- |
 | `faults_large_wipe-periodically_positions` | A restart at depth 0, besides the repeated work and the missed deadline that it already accepted. All three come from copies that are replaced more slowly than they are wiped. The job must still end exactly once the wipes stop. |
 | `faults_large_wipe-in-turn_auto` | A restart at depth 0. The bound on repeated work still holds. |
-| `faults_large_random_auto` | A worker's stop of 15 to 59 s with status 0. The manual promises 60 s. |
+| `faults_large_random_auto` | A worker's stop of 15 to 39 s with status 0. The one that was seen took 24 s. |

@@ -22,6 +22,8 @@ the old list. A revoked tab could fall back to a remembered token.
 | A pop-up that visits each node | It cannot reach a node that is down, which is why a user changes nodes, and waits at each untrusted certificate. Not built. |
 | A count of sign-outs per token in the cluster | It would work, and sign out every browser that has the token. It needs a new route and replicated record, and is left to try. |
 
-**Cost.** The first request of a sign-in precedes the editor. Designs that were encrypted with a token are unreadable after its rotation.
+**Cost.** The first request of a sign-in precedes the editor. After a rotation, the user enters the previous token first to get the designs back.
+
+A model that tried the fix found that rotation, which had lost them, and that a reload could switch a tab to the token that another tab had remembered. Each tab now keeps its own session.
 
 **Tests.** `tests/page/sign_out_test.py`.

@@ -21,6 +21,7 @@ class UsageTest(CommandTest):
             (["solve", PARKING, "--config", ""], "--config: the value is empty"),
             (["solve", "--tag=", "--strict", PARKING], "--tag: the value is empty"),
             (["hints", "--output=", ragged, PARKING], "--output: the value is empty"),
+            (["cluster", "status", "--dir="], "--dir: the value is empty"),
             (["check", "[absent,draft]"], "[absent,draft]"),
             (["solve", PARKING, "--idempotency-key", ""], "--idempotency-key"),
             (["solve", PARKING, "--idempotency-key", "\udcff"], "UTF-8"),

@@ -117,7 +117,7 @@ add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 -
 # An expected failure that depends on timing: a worker's stop can wait for a long replay.
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
                    sliding-gate-step untuned-parking-8x10
-                   --known-violation "worker [0-9]+ took (1[5-9]|[2-5][0-9]) s to stop")
+                   --known-violation "worker [0-9]+ took (1[5-9]|[23][0-9]) s to stop")
 
 # The puzzles are those of `rule_puzzles.py --seed 31 --reference` with 2 to 8 million positions.
 file(GLOB combined_puzzles combined_puzzles/*.toml)

@@ -141,8 +141,8 @@ class MockCluster(contextlib.ExitStack):
         self.config.write_text("\n".join(new_lines) + "\n")
 
     def run_client(self, client, prefix=()):
-        """`client` is a key of COMMANDS or an element of CALLS. Returns its failure, or None."""
-        if client in CALLS:
+        """`client` is like a key of COMMANDS or an element of CALLS. Returns its failure, or None."""
+        if isinstance(client, str):
             script = f"import neroli; [*neroli.Client.from_config('cluster.toml').{client}]"
             command = [sys.executable, "-B", "-c", script]
         else:
@@ -212,6 +212,9 @@ class ClientFaultsTest(CommandTest):
                     with self.subTest(trusted=name, client=client):
                         failure = cluster.run_client(client, prefix)
                         self.assertEqual(failure is not None, name == "other", failure)
+                # The client has loaded the previous certificate before its rotation.
+                call = f"get_job(open('http.crt', 'w').write({certificates['root']!r}) and 'ab')"
+                self.assertIsNone(cluster.run_client(call, prefix))
 
 
 if __name__ == "__main__":

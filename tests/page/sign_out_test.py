@@ -107,6 +107,33 @@ class SignOutTest(PageTest):
         browser.wait_for_text("#job-list-status", "No jobs.")
         self.assert_editor_is_empty()
 
+    def test_previous_token_restores_the_designs_after_a_rotation(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", SECRET_TEXT)
+        self.sign_out()
+        self.run_neroli("cluster", "rotate", "token", "--dir", self.config_path.parent)
+        self.enter_token(self.token)
+        browser.wait_for_text("#token-error", "rejected")
+        self.enter_token(self.config_path.with_name("token").read_text().strip())
+        browser.wait_for_value(lambda: browser.get_value("#puzzle-text"), SECRET_TEXT)
+
+    def test_reload_keeps_the_user_although_another_tab_has_remembered_its_token(self):
+        browser, token = self.browser, self.add_designer("alice")
+        self.sign_out()
+        with browser.open_other_tab(self.urls[0]):
+            browser.find_visible("#token")
+            admin_handle = browser.driver.current_window_handle
+            with browser.open_other_tab(self.urls[0]):
+                designer_handle = browser.driver.current_window_handle
+                self.remember_token(token)
+                browser.find_visible("body[data-role='designer']")
+                browser.driver.switch_to.window(admin_handle)
+                self.remember_token(self.token)
+                browser.find_visible("body[data-role='admin']")
+                browser.driver.switch_to.window(designer_handle)
+                browser.driver.refresh()
+                browser.find_visible("body[data-role='designer']")
+
     def test_design_of_release_0_5_0_is_kept_and_its_token_removed(self):
         self.sign_out()
         self.browser.run_script(

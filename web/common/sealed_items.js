@@ -10,8 +10,10 @@ sealedStore.keyPrefix = "neroli-sealed/";
 const encodeBytes = (bytes) => Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
 const decodeBytes = (text) => Uint8Array.from(text, (character) => character.charCodeAt(0));
 
+// They also depend on the user, so that a previous token unseals items only for its own name.
 async function deriveSecrets(token) {
-  const digest = await crypto.subtle.digest("SHA-512", new TextEncoder().encode(token));
+  const secret = new TextEncoder().encode(sharedStore.keyPrefix + token);
+  const digest = await crypto.subtle.digest("SHA-512", secret);
   const usages = ["encrypt", "decrypt"];
   return {
     key: await crypto.subtle.importKey("raw", digest.slice(0, 32), "AES-GCM", false, usages),

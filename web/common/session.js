@@ -55,6 +55,9 @@ window.addEventListener("pageshow", ({ persisted }) => {
 // {token, marker, userName, isRemembered}, or null. `userName` is null until a node has named it.
 // It never changes to a session that another tab stores.
 let session = readSession(tabSessions) ?? readSession(rememberedSessions);
+tabSessions.writeItem(SESSION_KEY, session && JSON.stringify(session));
+// A token that has been rotated since still unseals its items.
+const rejectedTokens = [];
 
 export const getToken = () => session?.token ?? null;
 export const getUserName = () => session?.userName ?? null;
@@ -69,8 +72,8 @@ export function beginSession(token, isRemembered) {
 export function confirmSession(userName) {
   session.userName = userName;
   const text = JSON.stringify(session);
-  const isShared = session.isRemembered && rememberedSessions.writeItem(SESSION_KEY, text);
-  tabSessions.writeItem(SESSION_KEY, isShared ? null : text);
+  tabSessions.writeItem(SESSION_KEY, text);
+  if (session.isRemembered) rememberedSessions.writeItem(SESSION_KEY, text);
 }
 
 function selectUserItems() {
@@ -91,11 +94,12 @@ function adoptUnownedItems() {
 // Precondition: this document has not opened the items of another user.
 export async function openUserItems() {
   selectUserItems();
-  await unsealItems(session.token);
+  for (const token of [session.token, ...rejectedTokens.splice(0)]) await unsealItems(token);
   adoptUnownedItems();
 }
 
 export function discardSession() {
+  rejectedTokens.push(getToken());
   for (const store of [tabSessions, rememberedSessions]) {
     if (readSession(store)?.token === getToken()) store.writeItem(SESSION_KEY, null);
   }
@@ -114,6 +118,8 @@ function leavePage(message) {
   if (getUserName() !== null) removeItems(tabStore);
   discardSession();
   tabSessions.writeItem(MESSAGE_KEY, message);
+  // The query of a table can have the user's tag.
+  history.replaceState(null, "", location.href.split("?")[0]);
   location.reload();
 }
 

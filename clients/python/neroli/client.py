@@ -47,7 +47,10 @@ def read_access(config_path: Path, token: str | None) -> ClusterAccess:
         token = token_path.read_text(encoding="utf-8-sig").strip()
     ca_file = config.get("http_ca_file", config.get("http_certificate_file", "http.crt"))
     addresses = [node["http_address"] for node in config["nodes"]]
-    return ClusterAccess(addresses, token, config_path.parent / ca_file)
+    ca_path = config_path.parent / ca_file
+    return ClusterAccess(
+        addresses, token, ca_path, ca_path.read_bytes() if ca_path.exists() else b""
+    )
 
 
 def is_pending(job: Job) -> bool:

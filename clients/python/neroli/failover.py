@@ -59,6 +59,7 @@ class ClusterAccess:
     addresses: Sequence[str]
     token: str = dataclasses.field(repr=False)
     ca_file: Path | None
+    ca_contents: bytes = b""  # Only makes a rotated certificate another access.
 
 
 class Endpoints:

@@ -598,7 +598,9 @@ class CommandLineParser {
                     "Use no ssh: you take each step that it names, and repeat the command");
     add_credential_commands(parent);
     for (CLI::App* app : parent.get_subcommands(/*filter=*/nullptr)) {
-      app->add_option("--dir", cluster.directory, "The cluster directory")->required();
+      app->add_option("--dir", cluster.directory, "The cluster directory")
+          ->required()
+          ->check(check_not_empty);
     }
     for (CLI::App* app : {&init, &up, &resize}) {
       CLI::Option* local_option = add_count_option(*app, "--local", cluster.local_node_count, 1,
