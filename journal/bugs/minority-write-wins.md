@@ -21,7 +21,14 @@
 change the tag of each repetition, and the former import cancelled and deleted jobs. `faults_refused-requests` failed on 0.5.0 with two of three seeds.
 Tests that dropped every message with a job's puzzle, to let only its claim through, now drop by the record's state.
 
-## A refused import added its other jobs
+## What the fix broke
 
-**Found by** a model that tested the fix. An import that lost the claim of a result got 400, but its new jobs were claimed in the same ballot, and appeared 10 s later.
-It now claims the results first (`ClaimsTest.ImportThatLosesTheClaimOfAResultAddsNoOtherJob`).
+**Found by** a model that tested it.
+
+| symptom | cause | fix | test in `ClaimsTest` |
+| --- | --- | --- | --- |
+| An import that lost the claim of a result got 400, and its other jobs appeared 10 s later. | They were claimed in the same ballot. | Results are claimed first. | `ImportThatLosesTheClaimOfAResultAddsNoOtherJob` |
+| An import that raced a submission of one of its keys got 400, but had added its other records. | A chosen claim cannot be withdrawn. | It gets 503, and its repetition 400. | `ImportThatASubmissionContradictsIsInvalidOnlyIfItAddsNothing` |
+| An import of 84 MiB in one request got 503 at 100 Mbit/s. | The coordinator took its first claims for abandoned after 10 s. | It also waits for the bytes of all pending claims. | `CoordinatorDoesNotInterruptTheClaimsOfALongImport` |
+
+That import takes 44 s instead of 26 s, because each record is sent twice.

@@ -171,6 +171,7 @@ void JobImport::write_records(const OperationPointer& operation,
       if ((*committed)[index]->version == planned->version)
         operation->written_ids.insert(planned->id);
     }
+    operation->write_count += committed ? committed->size() : 0;
     plan_pass(operation, committed);
   });
 }
@@ -182,7 +183,16 @@ void JobImport::reject_for_node(const OperationPointer& operation, NodeId node) 
                             format_job_id(operation->results.front()->id), node));
 }
 
+// kInvalidArgument says that nothing is imported. A contradiction after a single write shows that
+// it has lost, but any further one can have added its record.
 void JobImport::reject_import(const OperationPointer& operation, std::string message) {
+  if (operation->write_count > 1) {
+    record_probe("import_contradicted_after_write");
+    return operation->callback(ServiceError{
+        ServiceErrorCode::kUnavailable,
+        "a concurrent request has interrupted the import, which can have added other records: " +
+            message});
+  }
   operation->callback(ServiceError{ServiceErrorCode::kInvalidArgument, std::move(message)});
 }
 

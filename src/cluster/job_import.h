@@ -31,6 +31,7 @@ class JobImport {
     TimePoint check_deadline;
     RecordsById stored_records{};   // The committed ones that this operation has seen.
     std::set<JobId> written_ids{};  // Their committed records are the ones that it has planned.
+    std::size_t write_count = 0;    // Of the passes that have ended.
     // The writes of one pass, with at most one per ID.
     std::vector<Record> first_records{};  // For the IDs that have no record.
     std::vector<Record> results{};        // For the jobs that have failed or are cancelled.

@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/replication/store_operations.h"
 #include "jobs/outcome_codec.h"
 #include "jobs/tombstone.h"
@@ -208,6 +210,44 @@ TEST_F(ClaimsTest, ImportThatLosesTheClaimOfAResultAddsNoOtherJob) {
   EXPECT_EQ(get_error(cluster_->get_job(2, format_job_id(records[0]->id))),
             ServiceErrorCode::kNotFound);
   get_value(import_record(2, create_other_record(RecordState::kComplete)));
+}
+
+TEST_F(ClaimsTest, ImportThatASubmissionContradictsIsInvalidOnlyIfItAddsNothing) {
+  stored::JobRecord fields;
+  fields.set_id(std::string(sizeof(JobId), 'i'));
+  const std::vector records{encode_record(fields, RecordState::kDeleted),
+                            create_other_record(RecordState::kDeleted)};
+  std::set<std::optional<ServiceErrorCode>> errors;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    cluster_.emplace(3, seed);
+    cluster_->get_service(1).submit_jobs({submission_}, SIZE_MAX, [](const auto&) {});
+    cluster_->simulator.run_for(seed * seed * 20us);
+    const auto error =
+        get_error(cluster_->call_service<std::size_t>(0, &JobService::import_records, records));
+    errors.insert(error);
+    cluster_->simulator.run_for(20s);
+    if (error != ServiceErrorCode::kInvalidArgument) continue;
+    EXPECT_EQ(get_error(cluster_->get_job(2, format_job_id(records[0]->id))),
+              ServiceErrorCode::kNotFound)
+        << "seed=" << seed;
+  }
+  EXPECT_THAT(errors, testing::IsSupersetOf(
+                          {ServiceErrorCode::kInvalidArgument, ServiceErrorCode::kUnavailable}));
+}
+
+TEST_F(ClaimsTest, CoordinatorDoesNotInterruptTheClaimsOfALongImport) {
+  std::vector<Record> records;
+  for (char index = 1; index <= 28; ++index) {
+    stored::JobRecord fields;
+    fields.set_id(std::string(sizeof(JobId), index));
+    fields.set_canonical_puzzle(std::string(std::size_t{1} << 20, 'p'));
+    records.push_back(encode_record(fields, RecordState::kCancelled));
+  }
+  cluster_->simulator.get_network().set_message_hook([](const simulation::Message& message) {
+    return simulation::MessageAction{.extra_delay = std::ssize(message.payload) * 900ns};
+  });
+  EXPECT_EQ(get_value(cluster_->call_service<std::size_t>(1, &JobService::import_records, records)),
+            records.size());
 }
 
 TEST_F(ClaimsTest, RefusedImportOfASolutionHidesNoConfirmedOne) {

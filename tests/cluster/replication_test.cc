@@ -223,5 +223,32 @@ TEST(ReplicationTest, CorruptRecordIsNeverReportedAndIsFetchedAgain) {
   EXPECT_EQ(get_value(cluster.get_job(0, job.id)).outcome.value().result, job.outcome->result);
 }
 
+TEST(ReplicationTest, PackOnSlowLinksEndsAndBlocksNoLaterRequest) {
+  for (const bool has_keys : {false, true}) {
+    SCOPED_TRACE(has_keys);
+    TestCluster cluster(3);
+    // Each node sends 4 Mbit/s in all, and no message overtakes another.
+    std::map<NodeId, Duration> idle_times;
+    cluster.simulator.get_network().set_message_hook([&](const simulation::Message& message) {
+      if (message.sender == message.receiver) return simulation::MessageAction{};
+      const Duration now = cluster.simulator.get_time();
+      Duration& idle_time = idle_times[message.sender];
+      idle_time = std::max(idle_time, now) + (std::ssize(message.payload) * 2us);
+      return simulation::MessageAction{.extra_delay = idle_time - now};
+    });
+    std::vector<JobSubmission> pack = create_pack(std::string(260'000, 'p'), 12);
+    for (JobSubmission& submission : pack) submission.idempotency_key = has_keys ? "key" : "";
+    for (int attempt_count = 0; get_error(cluster.submit_jobs(0, pack)) && has_keys;) {
+      ASSERT_LT(++attempt_count, 20);
+      cluster.simulator.run_for(10s);
+    }
+    cluster.simulator.run_for(120s);
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_EQ(cluster.solve_job(node, "small").state, JobState::kComplete);
+      EXPECT_EQ(cluster.get_service(node).get_metrics().unfinished_job_count, 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace neroli

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "cluster/replication/record_exchange.h"
 
 namespace neroli {
 namespace {
@@ -17,8 +16,12 @@ constexpr Duration kOfferTimeout = milliseconds(3000);
 constexpr Duration kConfirmationTimeout = milliseconds(1500);
 constexpr Duration kOfferRetryDelay = milliseconds(25);
 constexpr std::size_t kMinRetryCount = 2;
-// No failed round is repeated after this time.
+// No failed round is repeated after this time, from the start or the last transfer of records.
 constexpr Duration kRetryPeriod = milliseconds(3000);
+// Two offers of twice the size then still fit into kOfferTimeout.
+constexpr Duration kQuickOfferTime = milliseconds(500);
+// An offer with fewer bytes of records congests no link.
+constexpr std::size_t kMinBulkOfferBytes = 4096;
 
 // What the ready nodes have answered to one offer.
 struct OfferTally {
@@ -33,8 +36,9 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
  public:
   using Callback = std::function<void(std::optional<std::map<JobId, Record>>)>;
 
-  BatchCommit(RecordContext context, QuorumBatch batch, Callback callback)
+  BatchCommit(RecordContext context, OfferFlow& flow, QuorumBatch batch, Callback callback)
       : context_(context),
+        flow_(flow),
         batch_(std::move(batch)),
         callback_(std::move(callback)),
         retry_deadline_(context.environment.clock->get_time() + kRetryPeriod),
@@ -50,13 +54,13 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
         uncommitted_ids_.insert(id);
       }
     }
-    // Records beyond the limit are reported as lacking, and go into the next offer.
-    std::size_t byte_count = 0;
-    for (const Record& record : std::exchange(batch_.new_records, {})) {
-      byte_count += record->bytes.size();
-      if (byte_count > kMaxRecordBytesPerMessage && !offer.records().empty()) break;
+    offered_bytes_ = 0;
+    for (const Record& record : take_offered_records()) {
+      offered_bytes_ += record->bytes.size();
       offer.add_records(record->bytes);
     }
+    excess_time_ = compute_excess_time(offered_bytes_, flow_.max_bytes);
+    offer_time_ = context_.environment.clock->get_time();
 
     tally_ = {};
     configuration_ = context_.environment.configuration;
@@ -68,7 +72,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
         {.service = GatherService::kRecords,
          .targets = list_all_nodes(context_.environment),
          .payload = std::move(payload),
-         .timeout = kOfferTimeout,
+         .timeout = kOfferTimeout + excess_time_,
          // With this node among them, later reads find the records in the local replica.
          .is_sufficient =
              [this](const GatherReplies& replies) {
@@ -80,6 +84,40 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   }
 
  private:
+  // The other new records are reported as lacking, and go into the next offer.
+  std::vector<Record> take_offered_records() {
+    std::vector<Record> records = std::exchange(batch_.new_records, {});
+    std::size_t count = 0;
+    std::size_t byte_count = 0;
+    for (; count < records.size(); ++count) {
+      if (count > 0 && byte_count + records[count]->bytes.size() > flow_.max_bytes) break;
+      byte_count += records[count]->bytes.size();
+    }
+    records.resize(count);
+    // The replies to an offer without records show that the earlier ones have left the queues, and
+    // that a long timeout is worth the wait.
+    const bool needs_probe = byte_count > flow_.max_bytes ||
+                             (flow_.may_be_congested && byte_count >= kMinBulkOfferBytes);
+    if (has_read_ || !needs_probe) return records;
+    record_probe("records_offer_probed");
+    // Without a majority, this node's store still keeps them.
+    if (flow_.may_be_congested && !context_.replica.is_write_queue_full())
+      context_.replica.merge_records(std::move(records), [](bool /*is_synced*/) {});
+    return {};
+  }
+
+  void update_flow(bool has_majority) {
+    flow_.may_be_congested = !has_majority;
+    if (offered_bytes_ < kMinBulkOfferBytes) return;
+    const TimePoint now = context_.environment.clock->get_time();
+    if (has_majority) retry_deadline_ = now + kRetryPeriod + excess_time_;
+    if (now - offer_time_ >= kOfferTimeout) {
+      flow_.max_bytes = kMinPartBytes;
+    } else if (has_majority && now - offer_time_ < kQuickOfferTime) {
+      flow_.max_bytes = std::clamp(2 * offered_bytes_, flow_.max_bytes, kMaxRecordBytesPerMessage);
+    }
+  }
+
   void count_reply(NodeId node, const GatherReply& reply) {
     const auto message = parse_message<wire::RecordReply>(reply.payload);
     boot_tally_.add_reply(node, message);
@@ -122,7 +160,9 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
       record_probe("records_configuration_changed");
       return send_offer();
     }
-    if (!has_ready_majority()) {
+    const bool has_majority = has_ready_majority();
+    update_flow(has_majority);
+    if (!has_majority) {
       // Nodes that reply without being ready are catching up, which is usually quick, and a reset
       // connection can succeed at the next attempt.
       const bool may_succeed = has_quorum_replied(context_.environment.configuration, replies) ||
@@ -211,11 +251,15 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   }
 
   RecordContext context_;
+  OfferFlow& flow_;
   QuorumBatch batch_;
   Callback callback_;
   TimePoint retry_deadline_;
   std::size_t retry_count_ = 0;
   bool has_read_ = false;
+  std::size_t offered_bytes_ = 0;  // These three describe the last offer.
+  Duration excess_time_{};
+  TimePoint offer_time_;
   std::set<JobId> uncommitted_ids_;
   ConfigurationPointer configuration_;  // At the last offer.
   OfferTally tally_;
@@ -235,9 +279,9 @@ bool has_current_quorum(RecordContext context, const std::vector<NodeId>& sender
   return configuration.is_quorum(current_ids);
 }
 
-void commit_batch(RecordContext context, QuorumBatch batch,
+void commit_batch(RecordContext context, OfferFlow& flow, QuorumBatch batch,
                   std::function<void(std::optional<std::map<JobId, Record>>)> callback) {
-  std::make_shared<BatchCommit>(context, std::move(batch), std::move(callback))->send_offer();
+  std::make_shared<BatchCommit>(context, flow, std::move(batch), std::move(callback))->send_offer();
 }
 
 }  // namespace neroli

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "cluster/replication/record_context.h"
+#include "cluster/replication/record_exchange.h"
 
 namespace neroli {
 
@@ -15,6 +15,16 @@ struct QuorumBatch {
   std::vector<Record> new_records;
 };
 
+// What the offers of one node have learned about its links. A message stays in their queues after
+// its timeout, so each repetition of a large one would delay the next.
+struct OfferFlow {
+  // Of the records in one offer, unless a single one is larger. It shrinks when an offer times out,
+  // and grows when one is quick.
+  std::size_t max_bytes = kMaxRecordBytesPerMessage;
+  // From an offer without a ready majority to the next one with it.
+  bool may_be_congested = false;
+};
+
 // Returns true if the `senders` that neither `tally` nor the local replica shows to be superseded
 // are a quorum. In that case, `tally` then includes the local boot records.
 bool has_current_quorum(RecordContext context, const std::vector<NodeId>& senders,
@@ -23,7 +33,8 @@ bool has_current_quorum(RecordContext context, const std::vector<NodeId>& sender
 // Reads and writes `batch` on a majority. On success, each record that `callback` receives is at
 // least as high as the batch's and as any that was committed before the call, and is committed:
 // a majority has synced it, and has then confirmed that under unchanged boot IDs.
-void commit_batch(RecordContext context, QuorumBatch batch,
+// `flow` must outlive the operation.
+void commit_batch(RecordContext context, OfferFlow& flow, QuorumBatch batch,
                   std::function<void(std::optional<std::map<JobId, Record>>)> callback);
 
 }  // namespace neroli

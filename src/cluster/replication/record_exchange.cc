@@ -14,12 +14,9 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxFetchCount = 512;
-constexpr std::size_t kMinPartBytes = std::size_t{64} << 10;
 // A gather sends its request again by another route after this time.
 constexpr Duration kMaxPartTime = std::chrono::milliseconds(500);
-// Both extend the timeout for one record that is larger than a part. The rate is 0.5 Mbit/s.
-constexpr Duration kMaxTimePerByte = std::chrono::microseconds(16);
-constexpr Duration kMaxTransferTime = std::chrono::minutes(2);
+constexpr Duration kMaxExcessTime = std::chrono::minutes(2);
 
 struct Fetch {
   NodeId peer = 0;
@@ -97,12 +94,10 @@ void continue_pull(const std::shared_ptr<Pull>& pull) {
           is_synced ? continue_pull(pull) : pull->callback(false);
         });
       };
-  const auto excess_bytes =
-      static_cast<std::int64_t>(byte_count - std::min(byte_count, pull->max_part_bytes));
   continue_fetch(pull->context.gatherer,
-                 std::make_shared<Fetch>(Fetch{
-                     pull->peer, std::move(part), merge_part,
-                     kPeerTimeout + std::min(excess_bytes * kMaxTimePerByte, kMaxTransferTime)}));
+                 std::make_shared<Fetch>(
+                     Fetch{pull->peer, std::move(part), merge_part,
+                           kPeerTimeout + compute_excess_time(byte_count, pull->max_part_bytes)}));
 }
 
 // Merges the records that `reply` lists with a version above get_known_version(id).
@@ -143,6 +138,12 @@ void pull_buckets(RecordContext context, NodeId peer, BootId boot_id, std::uint3
 }
 
 }  // namespace
+
+Duration compute_excess_time(std::size_t byte_count, std::size_t max_part_bytes) {
+  const auto excess_bytes =
+      static_cast<std::int64_t>(byte_count - std::min(byte_count, max_part_bytes));
+  return std::min(excess_bytes * kMaxTimePerByte, kMaxExcessTime);
+}
 
 void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequest& request,
                          std::function<void(std::optional<PeerReply>)> callback, Duration timeout) {

@@ -13,7 +13,15 @@ namespace neroli {
 // Upper bound on the record bytes in one message, unless a single record is larger.
 inline constexpr std::size_t kMaxRecordBytesPerMessage = std::size_t{1} << 20;
 
+// A transfer in parts does not reduce their size below this.
+inline constexpr std::size_t kMinPartBytes = std::size_t{64} << 10;
+
 inline constexpr Duration kPeerTimeout = std::chrono::seconds(2);
+// Of the slowest link for which the transfers are designed: 0.5 Mbit/s.
+inline constexpr Duration kMaxTimePerByte = std::chrono::microseconds(16);
+
+// Returns what a timeout must add for `byte_count` bytes, if it suffices for `max_part_bytes`.
+Duration compute_excess_time(std::size_t byte_count, std::size_t max_part_bytes);
 
 struct PeerReply {
   BootId boot_id = 0;  // Of the replica.

@@ -130,12 +130,20 @@ void Replicator::schedule_batch(TimePoint due_time) {
   });
 }
 
+bool Replicator::is_oversized(const Item& item) const {
+  return item.proposal.record && item.proposal.record->bytes.size() > flow_.max_bytes;
+}
+
 // A job is in one batch at a time, so a read that follows a result's write needs no round.
+bool Replicator::must_wait(const Item& item) const {
+  return ids_in_flight_.contains(item.proposal.id) || (has_oversized_batch_ && is_oversized(item));
+}
+
 void Replicator::start_batches() {
   while (batch_count_ < kMaxBatchesInFlight) {
     TimePoint due_time = TimePoint::max();
     for (const Item& item : queue_) {
-      if (item.due_time < due_time && !ids_in_flight_.contains(item.proposal.id)) {
+      if (item.due_time < due_time && !must_wait(item)) {
         due_time = item.due_time;
       }
     }
@@ -144,9 +152,9 @@ void Replicator::start_batches() {
     std::vector<Item> items;
     std::vector<Item> final_items;
     std::size_t byte_count = 0;
-    for (auto item = queue_.begin(); item != queue_.end() && items.size() < kMaxBatchSize &&
-                                     byte_count <= kMaxRecordBytesPerMessage;) {
-      if (ids_in_flight_.contains(item->proposal.id)) {
+    for (auto item = queue_.begin();
+         item != queue_.end() && items.size() < kMaxBatchSize && byte_count <= flow_.max_bytes;) {
+      if (must_wait(*item)) {
         ++item;
         continue;
       }
@@ -162,7 +170,9 @@ void Replicator::start_batches() {
 void Replicator::run_batch(std::vector<Item> items) {
   ++batch_count_;
   QuorumBatch batch;
-  for (const Item& item : items) {
+  for (Item& item : items) {
+    item.is_oversized = is_oversized(item);
+    has_oversized_batch_ |= item.is_oversized;
     ids_in_flight_.insert(item.proposal.id);
     Record& record = batch.records[item.proposal.id];
     record = merge_record_pair(record, item.proposal.record);
@@ -181,9 +191,9 @@ void Replicator::run_batch(std::vector<Item> items) {
     for (const Record& stored : *stored_records) {
       batch.records[stored->id] = merge_record_pair(batch.records[stored->id], stored);
     }
-    commit_batch(context_, std::move(batch), [this, items = std::move(items)](const auto& records) {
-      finish_batch(items, records);
-    });
+    commit_batch(
+        context_, flow_, std::move(batch),
+        [this, items = std::move(items)](const auto& records) { finish_batch(items, records); });
   };
   if (needs_store) {
     context_.replica.read_records(stored_ids, std::move(commit));
@@ -196,6 +206,7 @@ void Replicator::finish_batch(const std::vector<Item>& items,
                               const std::optional<std::map<JobId, Record>>& records) {
   --batch_count_;
   for (const Item& item : items) ids_in_flight_.erase(item.proposal.id);
+  if (std::ranges::any_of(items, &Item::is_oversized)) has_oversized_batch_ = false;
   if (records) {
     start_batches();
     for (const Item& item : items) finish_item(item, records->at(item.proposal.id));

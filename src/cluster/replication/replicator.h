@@ -63,9 +63,13 @@ class Replicator {
     std::shared_ptr<Operation> operation;
     std::size_t index = 0;
     TimePoint due_time;
+    bool is_oversized =
+        false;  // Its batch has begun, and its record exceeded the flow's max_bytes.
   };
 
   [[nodiscard]] bool is_final(const Proposal& proposal) const;
+  [[nodiscard]] bool is_oversized(const Item& item) const;
+  [[nodiscard]] bool must_wait(const Item& item) const;
   void answer_locally(std::vector<Item> items);
   void schedule_batch(TimePoint due_time);
   void start_batches();
@@ -79,6 +83,9 @@ class Replicator {
   std::list<Item> queue_;
   std::set<JobId> ids_in_flight_;
   std::size_t batch_count_ = 0;
+  OfferFlow flow_;
+  // Such a batch can wait for long, so a second one would block all smaller records.
+  bool has_oversized_batch_ = false;
   TimePoint next_batch_time_ = TimePoint::max();
   std::unique_ptr<Timer> batch_timer_;
 };

@@ -4,11 +4,12 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "cluster/replication/record_exchange.h"
 
 namespace neroli {
 namespace {
 
-// Longer than a request repeats its ballots.
+// Longer than a request repeats its ballots, without the time for their bytes.
 constexpr Duration kAbandonedClaimAge = std::chrono::seconds(10);
 constexpr Duration kClaimCheckInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxClaimBytesPerCheck = std::size_t{1} << 20;
@@ -36,11 +37,16 @@ void AbandonedClaims::check_claims() {
     return index.get_version(entry.first).state != RecordState::kAbsent;
   });
   if (!assignments_.is_responsible_for_orphans()) return schedule_check();
+  // The claims of one request are written in parts, of which the first can be much older than the
+  // last.
+  Duration min_age = kAbandonedClaimAge;
+  for (const auto& [id, arrival_time] : arrival_times_)
+    min_age += kMaxTimePerByte * static_cast<std::int64_t>(index.get_record_size(id));
   const TimePoint now = context_.environment.clock->get_time();
   std::vector<JobId> ids;
   std::size_t byte_count = 0;
   for (const auto& [id, arrival_time] : arrival_times_) {
-    if (now - arrival_time < kAbandonedClaimAge || byte_count > kMaxClaimBytesPerCheck) continue;
+    if (now - arrival_time < min_age || byte_count > kMaxClaimBytesPerCheck) continue;
     ids.push_back(id);
     byte_count += index.get_record_size(id);
   }
