@@ -207,6 +207,11 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {
     object["puzzle_digest"] = format_puzzle_digest(puzzle);
     object["result"] = encode_compact_result(outcome->result);
+    if (job.may_be_wrong) {
+      object["result_warning"] =
+          "may be wrong: release 0.4.0 or earlier may have searched it, and the search had a "
+          "recovery; submit the puzzle with a new idempotency key";
+    }
     object["from_stored_result"] = !job.reused_job_id.empty();
     if (!job.reused_job_id.empty()) object["source_job_id"] = job.reused_job_id;
     if (outcome->result.solution) add_solution_fields(puzzle, *outcome->result.solution, object);

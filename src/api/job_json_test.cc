@@ -15,8 +15,10 @@ namespace {
 
 // Returns the JSON text of a complete record's job, parsed again.
 nlohmann::ordered_json encode_stored_job(const std::string& canonical_puzzle,
-                                         const SearchOutcome& outcome) {
+                                         const SearchOutcome& outcome,
+                                         std::uint32_t generation = 0) {
   stored::JobRecord fields;
+  fields.set_generation(generation);
   fields.set_id(encode_job_id({1}));
   fields.set_canonical_puzzle(canonical_puzzle);
   *fields.mutable_outcome() = encode_outcome(outcome);
@@ -29,6 +31,22 @@ nlohmann::ordered_json encode_stored_job(const std::string& canonical_puzzle,
 std::string create_canonical_puzzle() {
   return serialize_puzzle(
       parse_puzzle_entries(R"({"start": "A."})", "").at(0).parsed.value().puzzle);
+}
+
+TEST(JobJsonTest, WarnsOfAResultThatRelease040MayHaveRecovered) {
+  const auto has_warning = [](std::uint64_t recoveries, std::uint32_t generation,
+                              SearchMethod method) {
+    SearchOutcome outcome;
+    outcome.result = {2, 0, {1, 1}, std::nullopt, std::nullopt, std::nullopt};
+    outcome.statistics.recoveries = recoveries;
+    outcome.statistics.method = method;
+    return encode_stored_job(create_canonical_puzzle(), outcome, generation)
+        .contains("result_warning");
+  };
+  EXPECT_TRUE(has_warning(1, 1, SearchMethod::kAuto));
+  EXPECT_FALSE(has_warning(0, 1, SearchMethod::kAuto));
+  EXPECT_FALSE(has_warning(1, kSearchedGenerationBit, SearchMethod::kAuto)) << "release 0.4.1";
+  EXPECT_FALSE(has_warning(1, 1, SearchMethod::kExhaustive)) << "a backup of a later release";
 }
 
 TEST(JobJsonTest, KeepsCountsExactUpToTheirLimit) {

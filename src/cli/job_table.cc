@@ -101,6 +101,7 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   add_note("best known, unproven: ", "/best_known_solution/move_count");
   add_note("at depth ", "/progress/depth");
   add_note("", "/waiting_reason");
+  add_note("", "/result_warning");
   add_note("", "/error");
   return fmt::to_string(fmt::join(notes, "; "));
 }

@@ -289,6 +289,9 @@ std::string format_job(const Puzzle& puzzle, const Json& job) {
            format_partial_answer(job);
   }
   std::string text = format_result(puzzle, decode_result(job.at("result")));
+  if (job.contains("result_warning"))
+    text +=
+        format_field("Warning", escape_for_terminal(job.at("result_warning").get<std::string>()));
   if (job.contains("hardest_start")) {
     text += format_hardest_start(puzzle, decode_hardest_start(job.at("hardest_start")));
   }
@@ -299,7 +302,7 @@ std::string format_job(const Puzzle& puzzle, const Json& job) {
 std::string describe_job_state(const Json& job) {
   const std::string state = job.at("state");
   std::vector<std::string> details;
-  for (const char* key : {"error", "waiting_reason"}) {
+  for (const char* key : {"error", "waiting_reason", "result_warning"}) {
     if (job.contains(key)) details.push_back(job.at(key));
   }
   if (job.contains("progress")) details.push_back(format_progress(job.at("progress")));

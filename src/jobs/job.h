@@ -72,6 +72,9 @@ struct Job {
   double elapsed_seconds = 0;            // When complete: from submission to result.
   // When complete without a search: the ID of the job whose result and counters `outcome` repeats.
   std::string reused_job_id;
+  // When complete: release 0.4.0 or earlier may have mixed two attempts in a recovery of the
+  // search.
+  bool may_be_wrong = false;
   std::string error;  // When failed.
 
   [[nodiscard]] bool has_ended() const {

@@ -420,6 +420,11 @@ Job convert_to_job(const StoredRecord& record) {
     case RecordState::kComplete:
       job.state = JobState::kComplete;
       job.outcome = decode_outcome(fields.outcome());
+      // An export clears the bit of release 0.4.1, but keeps the field of 0.5.0. A reused result
+      // has the statistics of its source.
+      job.may_be_wrong = job.outcome->statistics.recoveries > 0 &&
+                         !has_searched_result(record.version) &&
+                         !fields.outcome().statistics().has_is_bounded();
       job.elapsed_seconds = fields.elapsed_seconds();
       job.reused_job_id = boost::algorithm::hex_lower(fields.reused_job_id());
       break;
