@@ -384,7 +384,7 @@ paths:
         changes nothing, no complete job changes, and new jobs reuse no imported result. If a
         record is invalid, contradicts or deletes a stored job, or has the result of a job that is
         unfinished, or that has failed or is cancelled while a node is not ready, the status is 400
-        and none is imported.
+        and none is imported. If a concurrent request causes that after the import has begun, it is 503.
       requestBody:
         required: true
         content:
@@ -985,6 +985,7 @@ components:
         from_stored_result:
           type: boolean
           description: An earlier job of this cluster searched this puzzle, and this job ran no search.
+        result_warning: {type: string, description: Only for a result that a recovery of release 0.4.0 or earlier may have falsified.}
         source_job_id: {type: string, description: That earlier job. `statistics` repeats its counters.}
         unmoved_pieces:
           type: array
