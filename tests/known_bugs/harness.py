@@ -90,12 +90,13 @@ def solve_puzzle(puzzle, *options):
 class Cluster:
     """Starts one node for each --memory value of `memory_sizes`."""
 
-    def __init__(self, memory_sizes, thread_count=1, base_port=BASE_PORT):
+    def __init__(self, memory_sizes, thread_count=1, base_port=BASE_PORT, node_options=()):
         self.memory_sizes, self.thread_count, self.base_port = memory_sizes, thread_count, base_port
         self.node_ids = list(range(len(memory_sizes)))
         self.directory = Path(tempfile.mkdtemp())
         self.config_path = self.directory / "cluster" / "cluster.toml"
         self.processes = {}
+        self.node_options = node_options
         options = ["--local", len(memory_sizes), "--base-port", base_port]
         run_neroli("cluster", "init", "--dir", self.config_path.parent, *options)
         self.token = (self.config_path.parent / "token").read_text().strip()
@@ -115,6 +116,7 @@ class Cluster:
                 self.get_data_directory(node_id),
             ]
             command += ["--threads", str(self.thread_count), "--memory", self.memory_sizes[node_id]]
+            command += self.node_options
             with (self.directory / f"node-{node_id}.log").open("ab") as log:
                 self.processes[node_id] = subprocess.Popen(
                     command, env=os.environ | environment, stdout=log, stderr=log
