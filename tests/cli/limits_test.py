@@ -88,14 +88,15 @@ class LimitsTest(CommandTest):
 
     def test_searches_wait_for_the_memory_of_large_puzzles(self):
         self.start_nodes(1)
-        puzzles = [self.write_open_board(32, count, "push") for count in (224, 223, 222)]
+        puzzles = [self.write_open_board(32, count, "push") for count in range(224, 218, -1)]
         job_ids = [self.run_json("submit", puzzle)[0]["id"] for puzzle in puzzles]
         self.wait_until_running(job_ids[0])
         states = [self.get_job(job_id)["state"] for job_id in job_ids]
-        self.assertEqual(states, ["running", "queued", "queued"])
+        self.assertEqual(states, ["running"] + ["queued"] * 5)
+        for job_id in job_ids:
+            self.wait_until_running(job_id)
+            self.run_neroli("cancel", job_id)
         self.assert_peak_memory_within_limit()
-        self.run_neroli("cancel", job_ids[0])
-        self.wait_until_running(job_ids[1])
 
     def test_many_large_jobs_share_the_memory(self):
         self.start_nodes(1)

@@ -166,6 +166,11 @@ class LocalResizeTest(ResizeCase):
 
         for node_id in range(3):
             shutil.rmtree(stale / f"node-{node_id}")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", stale, expected_status=None)
+        arguments = ("cluster", "up", "--dir", stale, *NODE_RESOURCES)
+        errors = self.run_neroli(*arguments, expected_status=3).stderr
+        self.assertIn("with an empty or incomplete job store", errors)
+        self.run_neroli("cluster", "down", "--dir", stale)
         for node_id in range(3):
             self.start_process(*node_command, node_id)
         time.sleep(1)
