@@ -7,5 +7,5 @@ expansions and the cached tasks of the first search. They kept the former by the
 
 **Fix.** Both belong to the driver's process, and count for another one only after a recovery. With the first change alone, the seed still had 2,109. It costs nothing.
 
-**Test.** `DriverLossTest.ResubmissionOfALostRecordCountsOnlyItsOwnExpansions` fails on 0.5.0. Since a claim stores the first record, its second submission is a recovery, so it no longer depends
-on this fix. The seed passed with this fix alone.
+**Test.** `DriverLossTest.ResubmissionOfALostRecordCountsOnlyItsOwnExpansions`. Since a claim stores the first record, the loss of the driver alone makes the second submission a recovery,
+so the test also erases every job store. It fails without either change, and passes with 100 of 100 seeds. Seed 16430 passed with this fix alone.

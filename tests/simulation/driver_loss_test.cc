@@ -81,8 +81,8 @@ TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
   EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 30);
 }
 
-// The record of a submission with `wait` is not yet stored when its driver loses power. The members
-// keep the work of that search, and the repeated submission starts another one, without a recovery.
+// The driver loses its power, and all nodes lose their job stores. The members keep the work of
+// that search, and the repeated submission starts another one, without a recovery.
 TEST(DriverLossTest, ResubmissionOfALostRecordCountsOnlyItsOwnExpansions) {
   const SolvedPuzzle& puzzle = get_large_job_puzzle();
   Scenario scenario = create_large_job_scenario(3, 1);
@@ -99,6 +99,7 @@ TEST(DriverLossTest, ResubmissionOfALostRecordCountsOnlyItsOwnExpansions) {
   simulator.pause_node(0);  // The others then finish their tasks of the open step.
   simulator.run_for(5ms);
   simulator.power_off_node(0);
+  for (MemoryRecordStore& store : job.cluster.stores) store.overwrite_files({});
   simulator.start_node(0);
   ASSERT_TRUE(simulator.run_until([&] { return job.cluster.is_healthy(0); }, 60s));
 
@@ -109,8 +110,8 @@ TEST(DriverLossTest, ResubmissionOfALostRecordCountsOnlyItsOwnExpansions) {
   ASSERT_TRUE(simulator.run_until([&] { return !job_id.empty(); }, 60s));
   job.select_job(job_id);
   const SearchStatistics statistics = job.wait_for_end(0).outcome.value().statistics;
-  EXPECT_LE(statistics.positions_expanded,
-            puzzle.result.reachable_positions * (statistics.recoveries + 1));
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(statistics.positions_expanded, puzzle.result.reachable_positions);
 }
 
 }  // namespace
