@@ -42,6 +42,9 @@ than a store that is not empty. A directory of an earlier release counts as used
 The first start under systemd or Kubernetes takes one more command, and so does the loss of most stores. The first job of a process syncs
 one directory. A new cluster without a minority is ready after 3 s instead of 9 s.
 
+The [wait for a node that loads a restored store](bugs/founding-beside-a-loading-store.md) is gone, with `RESTORED_STORE` and four tests. Empty nodes without a permission
+still answer 503. Those with one, and marked nodes without jobs, answer 404 until the load ends; the jobs of both sides are then merged. `CatchUpTest.*RestoredStore*` tests the three cases.
+
 A wrong guess in the model: with the permission, omitting the boot records or the bootstrap's majority had no counterexample. Both rules still
 protect a replaced host that gets the new cluster's files, so `WIPES` now restores the permission.
 

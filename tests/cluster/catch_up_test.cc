@@ -75,6 +75,33 @@ class CatchUpTest : public testing::Test {
       cluster_.get_service(node).recover_without_nodes({}, may_bootstrap);
   }
 
+  // Starts all nodes. The load of node 0's store lasts until set_store_hung(0, false).
+  void start_while_node_0_loads() {
+    // Only an operation after the start can be suspended, so the first load fails.
+    cluster_.get_store(0).set_unreadable(true);
+    start_nodes({0, 1, 2});
+    cluster_.simulator.run_for(500ms);
+    cluster_.set_store_hung(0, true);
+    cluster_.get_store(0).set_unreadable(false);
+  }
+
+  // Starts node 0 on an unmarked copy of its store. Nodes 1 and 2 serve without `job_id` during the
+  // load, which is a limit in docs/guarantees.md. No job of either side may be lost.
+  void expect_jobs_after_load_of_node_0(const std::string& job_id) {
+    cluster_.get_store(0).write_replica_state("");
+    start_while_node_0_loads();
+    ASSERT_TRUE(wait_for_health(1, 30s) && wait_for_health(2, 30s));
+    EXPECT_EQ(get_error(cluster_.get_job(2, job_id)), ServiceErrorCode::kNotFound);
+    const std::string later_id = cluster_.solve_job(1, "later").id;
+    cluster_.set_store_hung(0, false);
+    cluster_.wait_until_healthy();
+    for (const std::string& id : {job_id, later_id}) {
+      EXPECT_TRUE(cluster_.wait_until(
+          [&] { return cluster_.count_holders(id, RecordState::kComplete) == 3; }, 30s));
+      for (const NodeId node : {0, 1, 2}) EXPECT_FALSE(get_error(cluster_.get_job(node, id)));
+    }
+  }
+
   // Pauses node 1, and restarts the others with the boot record of a process that has replaced it.
   void supersede_paused_node_1() {
     cluster_.simulator.pause_node(1);
@@ -442,15 +469,39 @@ TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
 TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
   stop_all_nodes();
   for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
-  // Only an operation after the start can be suspended, so the first load fails.
-  cluster_.get_store(0).set_unreadable(true);
-  start_nodes({0, 1, 2});
-  cluster_.simulator.run_for(500ms);
-  cluster_.set_store_hung(0, true);
-  cluster_.get_store(0).set_unreadable(false);
+  start_while_node_0_loads();
   EXPECT_TRUE(wait_for_health(1, 15s));
   cluster_.set_store_hung(0, false);
   cluster_.wait_until_healthy();
+}
+
+TEST_F(CatchUpTest, EmptyStoresWithoutAPermissionDoNotServeWhileARestoredStoreLoads) {
+  const std::string id = solve_without_node_2_and_stop();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+  cluster_.may_bootstrap = false;
+  start_while_node_0_loads();
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+  cluster_.set_store_hung(0, false);
+  expect_wait_for_operator(id);
+  end_wait_of_all_nodes(/*may_bootstrap=*/false);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, EmptyStoresWithAPermissionGetTheJobsOfARestoredStoreOnceItHasLoaded) {
+  const std::string id = solve_without_node_2_and_stop();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+  expect_jobs_after_load_of_node_0(id);
+}
+
+// Nodes 1 and 2 have bootstrapped a new cluster before the restore.
+TEST_F(CatchUpTest, MarkedStoresWithoutJobsGetTheJobsOfARestoredStoreOnceItHasLoaded) {
+  TestCluster lost_cluster(3);
+  const std::string id = lost_cluster.solve_job(0, "small").id;
+  stop_all_nodes();
+  cluster_.get_store(0) = lost_cluster.get_store(0);
+  expect_jobs_after_load_of_node_0(id);
 }
 
 TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {
