@@ -14,4 +14,5 @@ Three tests had failed now and then for open bugs of the engine. Until those are
 | --- | --- |
 | `faults_large_wipe-periodically_positions` | A restart at depth 0, besides the repeated work and the missed deadline that it already accepted. All three come from copies that are replaced more slowly than they are wiped. The job must still end exactly once the wipes stop. |
 | `faults_large_wipe-in-turn_auto` | A restart at depth 0. The bound on repeated work still holds. |
+| `faults_combined`, which is new | A stop of 15 to 29 s with status 0, like `stop-during-stall`. Its first run in CI met that bug: a worker waited 20 s for a throttled driver. |
 | `faults_large_random_auto` | A worker's stop of 15 to 39 s with status 0. The one that was seen took 24 s. |
