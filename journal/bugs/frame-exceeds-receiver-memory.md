@@ -17,4 +17,6 @@ routed runs, so that each part fits the credit, which then counts the bytes afte
 
 Between equal nodes, only a link's first frame is divided, and only above 1 MiB. The trailer keeps its 80 bytes. One record of labels is still never divided.
 
+With this fix alone, the small node took 53 to 54 MiB in three runs and just over 64 in one. With [measured allocations](../measured-allocations.md), it took 51 in two runs.
+
 `FrameBoundTest` and `RoutedRunTest.CompressesALargeOutputInBoundedGroups` show it.
