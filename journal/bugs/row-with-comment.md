@@ -14,3 +14,6 @@ lines that are whole boards.
 **Cost.** About 1 titled or plain tray in 400 is newly refused, mostly for an outer row that spells a word, and a few more are newly read. Grids with notes are read half as fast.
 
 **Tests.** `NamesAnOuterRowThatHasAComment` and the five tests after it in `grid_bounds_test.cc`, and `grid_cells_test.cc`.
+
+A model that tested this fix found `Start 867` dropped above two rows that are complete tiles themselves, row labels from `0` or `a` read as pieces,
+a second column of moves unchecked, and the title `III. Expert` refused. The same tests now cover those.

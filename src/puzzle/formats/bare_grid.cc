@@ -383,32 +383,51 @@ CellGrid select_columns(const CellGrid& grid, int begin, int end) {
   return read_drawing_cells(split_lines(format_grid_text(part)));
 }
 
-// If each row has a number before it or a comment after it, those are valid cells too.
+// True if `column` counts up or down, in digits or in letters of a case that no other column has.
+bool has_row_labels(const CellGrid& grid, int column) {
+  const auto classify_label = [](const std::string& cell) {
+    return is_piece_label(cell) ? 1 + (cell[0] >= 'A' ? 1 : 0) + (cell[0] >= 'a' ? 1 : 0) : 0;
+  };
+  const auto get_value = [&](int row) {
+    const std::string& cell = grid.cells[(row * grid.column_count) + column];
+    return parse_integer(cell).value_or(cell.size() == 1 ? cell[0] : 0);
+  };
+  const std::int64_t step = get_value(1) - get_value(0);
+  for (int row = 1; row < grid.row_count; ++row) {
+    if (std::abs(step) != 1 || get_value(row) - get_value(row - 1) != step) return false;
+  }
+  return grid.row_count > 2 && std::ranges::count_if(grid.cells, [&](const std::string& cell) {
+                                 return cell != "o" && cell != "x" &&
+                                        classify_label(cell) == classify_label(grid.cells[column]);
+                               }) == grid.row_count;
+}
+
+// If each row has a label before it or a comment after it, those are valid cells too.
 void check_no_text_column(const CellGrid& grid) {
   if (grid.row_count < 2 || grid.column_count < 3 || make_ordered_tiles(grid)) return;
   const auto is_each_cell = [&](int column, const auto& predicate) {
     return std::ranges::all_of(std::views::iota(0, grid.row_count), [&](int row) {
-      return predicate(grid.cells[(row * grid.column_count) + column], row);
+      return predicate(grid.cells[(row * grid.column_count) + column]);
     });
   };
-  const auto is_wall = [](const std::string& cell, int) { return cell == "#"; };
-  const auto is_label = [](const std::string& cell, int) { return is_piece_label(cell); };
-  const auto is_word = [](const std::string& cell, int) { return cell.size() > 2; };
-  const auto is_row_number = [&](const std::string& cell, int row) {
-    return cell == std::to_string(row + 1) || cell == std::to_string(grid.row_count - row);
+  const auto is_wall = [](const std::string& cell) { return cell == "#"; };
+  const auto is_number = [](const std::string& cell) { return parse_integer(cell).has_value(); };
+  const auto is_word = [](const std::string& cell) { return cell.size() > 2; };
+  const auto is_whole_board = [&](int begin, int end) {
+    const CellGrid part = select_columns(grid, begin, end);
+    return make_ordered_tiles(part) || (can_be_lot(part) && part.row_count == part.column_count);
   };
   const int last = grid.column_count - 1;
+  const auto can_be_text = [&](int column) {
+    if ((column == 0 || column == last) && has_row_labels(grid, column)) return true;
+    if (column == 0) return is_each_cell(0, is_number) && is_whole_board(1, last + 1);
+    if (column == 1) return false;
+    return is_each_cell(column, is_wall)
+               ? column < last && is_each_cell(column + 1, is_piece_label)
+               : is_each_cell(column, is_word) && is_whole_board(0, column);
+  };
   for (int column = 0; column <= last; ++column) {
-    const bool has_numbers = (column == 0 || column == last) && is_each_cell(column, is_row_number);
-    const bool begins_comment = column > 1 && column < last && is_each_cell(column, is_wall) &&
-                                is_each_cell(column + 1, is_label);
-    if (!begins_comment) {
-      if (!has_numbers && (column < 2 || !is_each_cell(column, is_word))) continue;
-      const CellGrid rest =
-          column == 0 ? select_columns(grid, 1, last + 1) : select_columns(grid, 0, column);
-      if (!make_ordered_tiles(rest) && (!can_be_lot(rest) || rest.row_count != rest.column_count))
-        continue;
-    }
+    if (!can_be_text(column)) continue;
     throw make_literal_grid_error(locate_diagnostic(
         grid, column, "the column can have cells, row numbers or comments; delete the latter"));
   }

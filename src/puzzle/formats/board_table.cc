@@ -269,7 +269,8 @@ BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
       is_format_confirmed_(format == PuzzleFormat::kCarCsv),
       is_board_date_(is_format_confirmed_ ? nullptr : select_date_predicate(table_)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
-      moves_column_(table_.find_column({"moves", "optimalmoves"})),
+      moves_column_(table_.find_column({"moves"})),
+      optimal_moves_column_(table_.find_column({"optimalmoves"})),
       positions_column_(
           table_.find_column({"positions", "reachablepositions", "clustersize", "size"})),
       target_column_(table_.find_column({"target"})),
@@ -339,7 +340,9 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
                                   get_kind_name(imported.definition.kind)));
   }
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
-  imported.stated_moves = parse_stated_figure(get_text(moves_column_));
+  imported.stated_moves =
+      combine_stated_figures(parse_stated_figure(get_text(moves_column_)),
+                             parse_stated_figure(get_text(optimal_moves_column_)));
   imported.stated_positions = parse_stated_figure(get_text(positions_column_));
   // A column of that name can also describe the board, as "6x6" or "small".
   if (const auto& figure = imported.stated_positions;

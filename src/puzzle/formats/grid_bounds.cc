@@ -239,7 +239,9 @@ bool can_have_row(const TextLine& line, const BoundedGrid& grid, const ReadOptio
     if (!outer.can_be_row || !outer.has_row_alphabet) return false;
     const std::optional<RowCountProof> extended_proof = try_prove_row_count(drawing, options);
     if (!extended_proof || *extended_proof < proof) return false;
-    if (*extended_proof > proof || outer.begins_with_row) return true;
+    if (*extended_proof > proof || *extended_proof >= RowCountProof::kShape ||
+        outer.begins_with_row)
+      return true;
     // Many a sentence has a word of the grid's width, so that needs more evidence.
     if (outer.has_foreign_word) return false;
     const std::string_view prefix(text.begin(), part.begin());

@@ -191,15 +191,17 @@ TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {
 }
 
 TEST(GridBoundsTest, NamesAFirstRowThatHasALabel) {
-  for (const char* text : {"Start: 4 1 3\n7 2 5\n8 0 6", "Start: 413\n725\n806",
-                           "Lot 1  BB.\n       AA.\n       ...", "Row 1: cab\nff.\ndde"}) {
+  for (const char* text :
+       {"Start: 4 1 3\n7 2 5\n8 0 6", "Start: 413\n725\n806", "Start 867\n254\n301",
+        "Lot 1  BB.\n       AA.\n       ...", "Row 1: cab\nff.\ndde"}) {
     EXPECT_THAT(parse_error(text), HasSubstr("can be a row together with text")) << text;
   }
 }
 
 TEST(GridBoundsTest, RequiresTheFormatIfEachRowHasACommentOrANumber) {
-  for (const char* text : {"4 1 3 # top\n7 2 5 # middle\n8 0 6 # bottom",
-                           "4 1 3 top\n7 2 5 middle\n8 . 6 bottom", "1 . . B\n2 A A B\n3 . . ."}) {
+  for (const char* text :
+       {"4 1 3 # top\n7 2 5 # middle\n8 0 6 # bottom", "4 1 3 top\n7 2 5 middle\n8 . 6 bottom",
+        "1 . . B\n2 A A B\n3 . . .", "0 . . B\n1 A A B\n2 . . .", "a B B C\nb B B .\nc D . ."}) {
     EXPECT_THAT(parse_error(text), HasSubstr("row numbers or comments")) << text;
     EXPECT_EQ(parse_error(text, kLiteral), "") << text;
   }
@@ -208,6 +210,8 @@ TEST(GridBoundsTest, RequiresTheFormatIfEachRowHasACommentOrANumber) {
 TEST(GridBoundsTest, ReadsATitleWhoseFirstWordHasTheWidthOfTheGrid) {
   for (const auto& [title, rows] : {std::pair("Puzzle 7", kSquareLot),
                                     {"PUZZLE 7", kSquareLot},
+                                    {"III. Expert", kSquareLot},
+                                    {". is empty, # is a wall", "B C C D\nB C C D\nE F . G"},
                                     {"Card 7", kTray},
                                     {"easy (8 moves)", kTray},
                                     {"CARD  7", kUpperCaseTray},

@@ -88,8 +88,10 @@ bool has_row_alphabet(std::string_view text, const ReferenceRows& rows) {
 RowCells list_leading_tokens(const RowCells& fields, const ReferenceRows& rows) {
   const RowCells labels = split_line_fields(rows.text);
   const bool has_row_width = fields.size() == rows.neighbor.size();
-  const bool has_symbol_cell =
-      std::ranges::count(fields, ".") > 0 || (has_row_width && fields.back() == "#");
+  const bool can_have_words =
+      has_row_width || std::ranges::any_of(labels, [](auto label) { return label.size() > 2; });
+  const bool has_symbol_cell = (can_have_words && std::ranges::count(fields, ".") > 0) ||
+                               (has_row_width && fields.back() == "#");
   RowCells cells;
   for (const std::string_view field : fields) {
     const std::string_view token = field.substr(0, field.find_first_of("#/", 1));

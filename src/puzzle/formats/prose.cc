@@ -96,7 +96,7 @@ bool is_numbered_name(std::string_view text) {
 
 bool is_prose_field(std::string_view field) {
   static const std::regex figure_pattern(
-      R"(\d+(x\d+|st|nd|rd|th|\.)?|\d{4}-\d\d-\d\d|\d\d?\.\d\d?\.\d{4}|([A-Z]\.){2,3}|[A-Z][a-z]\.)");
+      R"(\d+(x\d+|st|nd|rd|th|\.)?|\d{4}-\d\d-\d\d|\d\d?\.\d\d?\.\d{4}|([A-Z]\.){2,3}|([A-Z][a-z]|I{2,3}|IV|VI{1,3}|IX)\.)");
   field = field.substr(0, kMaxAnalyzedBytes);
   if (is_numbered_name(field) || std::regex_match(field.begin(), field.end(), figure_pattern))
     return true;

@@ -38,4 +38,12 @@ std::optional<StatedFigure> parse_stated_figure(std::string_view text) {
   return figure;
 }
 
+std::optional<StatedFigure> combine_stated_figures(std::optional<StatedFigure> first,
+                                                   const std::optional<StatedFigure>& second) {
+  if (!first || !second) return first ? first : second;
+  first->text.append(" and ").append(second->text);
+  std::erase_if(first->values, [&](std::uint64_t value) { return !second->can_be(value); });
+  return first;
+}
+
 }  // namespace neroli

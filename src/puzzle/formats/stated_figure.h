@@ -23,4 +23,8 @@ struct StatedFigure {
 // Returns nullopt if `text` means that the count is unknown: it is empty, "-", "?" or negative.
 std::optional<StatedFigure> parse_stated_figure(std::string_view text);
 
+// Returns the figure of two columns that state the same count. It has no value if they differ.
+std::optional<StatedFigure> combine_stated_figures(std::optional<StatedFigure> first,
+                                                   const std::optional<StatedFigure>& second);
+
 }  // namespace neroli

@@ -36,6 +36,13 @@ TEST(StatedFigureTest, EndsACountAfterABoardOnlyAtTheSeparatorOfItsRow) {
   }
 }
 
+TEST(StatedFigureTest, IgnoresNeitherOfTwoColumnsOfMoves) {
+  const std::vector<PuzzleEntry> entries = parse_puzzle_entries(
+      fmt::format("board,moves,optimal_moves\n{0},,99\n{0},2,99", kStatedLot), "pack.csv");
+  EXPECT_EQ(get_figure_value(entries.at(0).stated_moves), 99);
+  EXPECT_THAT(entries.at(1).stated_moves.value().values, IsEmpty());
+}
+
 TEST(StatedFigureTest, TakesNoSizeOfTheBoardForAFigure) {
   for (const char* size : {"6x6", "small"}) {
     const std::string text = fmt::format("board,size\n{},{}", kStatedLot, size);
