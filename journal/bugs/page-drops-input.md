@@ -16,3 +16,6 @@
 **Cost.** A question before some conversions. A text with `interchangeable` no longer converts to a drawing.
 
 **Tests.** `tests/page/conversion_test.py`, `test_line_that_is_pasted_after_an_undo_replaces_the_same_card` and `test_wall_in_the_goal_does_not_replace_the_target`.
+
+A model that tested this fix found that a stored drawing of 0.5.0 lost its metric, and that a conversion dropped options that were set on the text later.
+Both are fixed and tested. It also found that an open table of a pack never showed a deletion; the table now reads its ended jobs every 5 s.

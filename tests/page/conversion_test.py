@@ -39,6 +39,26 @@ class ConversionTest(PageTest):
         self.assertEqual(browser.get_value("#metric"), "step")
         browser.wait_for_text("#preview-summary", "step metric")
 
+    def test_later_option_of_the_text_is_replaced_only_after_a_question(self):
+        self.convert_text('start = "A.."')
+        self.select_mode("paste")
+        self.browser.select_option("#metric", "step")
+        self.select_mode("draw")
+        self.browser.click_element("#edit-as-text")
+        self.wait_for_question("Replace the text").dismiss()
+
+    def test_drawing_of_an_earlier_release_keeps_its_metric(self):
+        design = {"mode": "draw", "text": "", "metric": "step", "drawingMetric": "piece"}
+        self.browser.find_visible("#editor-view")
+        self.browser.run_script(
+            """for (const key of Object.keys(sessionStorage)) {
+              if (key.endsWith("neroli-design")) sessionStorage.setItem(key, arguments[0]);
+            }""",
+            json.dumps([{**design, "startRows": ["A."]}]),
+        )
+        self.browser.driver.refresh()
+        self.browser.wait_for_text("#preview-summary", "step metric")
+
     def test_newer_copy_is_named_and_replaced_only_after_a_question(self):
         browser = self.browser
         self.convert_text('start = "A.."')

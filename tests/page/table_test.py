@@ -28,6 +28,7 @@ class TableTest(PageTest):
         self.browser.click_element("#submit-pack")
         self.browser.wait_for_text("#table-summary", "3 of 3 complete")
         self.run_neroli("delete", self.list_jobs()[0]["id"], "--config", self.config_path)
+        self.browser.wait_for_text("#table-summary", "2 of 3 complete")
         self.browser.driver.refresh()
         self.browser.wait_for_text("#table-summary", "2 of 3 complete")
         self.assertEqual(self.browser.get_text("#table-summary"), "2 of 3 complete")

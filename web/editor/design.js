@@ -58,10 +58,14 @@ const DEFAULT_DESIGN = {
 // Dispatches "change" after each change of the design.
 export const designEvents = new EventTarget();
 
-const restoreDesign = (stored) =>
-  Object.fromEntries(
+function restoreDesign(stored) {
+  const design = Object.fromEntries(
     Object.entries(DEFAULT_DESIGN).map(([key, value]) => [key, stored[key] ?? value]),
   );
+  // In a design of release 0.5.0, `metric` also overrides that of the drawing.
+  if (!("newerMode" in stored)) design.drawingMetric = design.metric || design.drawingMetric;
+  return design;
+}
 
 // The last one is the current design.
 const versions = [DEFAULT_DESIGN];
@@ -103,9 +107,10 @@ function markOwnInput(design, changes) {
   const changedKeys = Object.keys(changes).filter(
     (key) => !isSameDesign({ [key]: changes[key] }, design),
   );
+  const isTextKey = (key) => key === "text" || key in DEFAULT_FILE_OPTIONS;
   const isDrawingKey = (key) => /^drawing|^(row|column)Count$|^(start|goal)Rows$/.test(key);
   return {
-    ...(changedKeys.includes("text") && { hasOwnText: true, newerMode: "paste" }),
+    ...(changedKeys.some(isTextKey) && { hasOwnText: true, newerMode: "paste" }),
     ...(changedKeys.some(isDrawingKey) && { hasOwnDrawing: true, newerMode: "draw" }),
   };
 }

@@ -115,8 +115,7 @@ function showTable() {
   actions.setAvailable("cancel-table", table.isTruncated || listActiveRows().length > 0);
 }
 
-// Shows the table that the query string `query` selects, and updates it until `signal` aborts or
-// the jobs of a pack have ended.
+// Shows the table that the query string `query` selects, and updates it until `signal` aborts.
 export function watchJobTable(signal, query) {
   if (query !== shownQuery) ordering = null;
   shownQuery = query;
@@ -126,11 +125,15 @@ export function watchJobTable(signal, query) {
   showTable();
   let nextLoadTime = 0;
   const update = async () => {
-    if (performance.now() >= nextLoadTime) {
+    const isDue = performance.now() >= nextLoadTime;
+    if (isDue && (nextLoadTime === 0 || table.filter))
       table = await loadTable(Object.fromEntries(new URLSearchParams(query)), signal);
-      nextLoadTime = table.filter ? performance.now() + LIST_INTERVAL_MS : Infinity;
-    }
-    const rows = listActiveRows();
+    if (isDue) nextLoadTime = performance.now() + LIST_INTERVAL_MS;
+    // A pack has no list that would show the deletion of an ended job.
+    const rows =
+      isDue && !table.filter
+        ? table.rows.filter(({ id, isDeleted }) => id && !isDeleted)
+        : listActiveRows();
     const replies = await readJobs(
       rows.map((row) => row.id),
       signal,
@@ -141,7 +144,6 @@ export function watchJobTable(signal, query) {
     });
     updateText(getElement("table-request-error"), "");
     showTable();
-    return !table.filter && listActiveRows().length === 0;
   };
   const showError = (error) => updateText(getElement("table-request-error"), error.message);
   poll({ signal, intervalMs: 1000, update, showError });
