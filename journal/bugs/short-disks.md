@@ -25,12 +25,13 @@ have halved, and each new one is offered again to the nodes that have refused th
 
 **Cost.** A job that is too large for its disks, and has also had a fault, runs up to three more times before it fails. So faults in four searches in a row can still fail one that fits.
 
-**Two regressions of the first version,** found by a new tester (a model).
+**Three regressions of the first version,** found by a new tester (a model).
 
 | symptom | cause | fix |
 | --- | --- | --- |
 | A second shortage of 0.2 s discarded a search at 64%. | The wait counted from the first shortage, with the search in between. | Only the delays of retries count. |
 | An oversized job started again forever while a worker kept restarting. | New starts had no bound, and each new worker counted as a disturbance. | There are at most three, and a new worker is none. |
+| After a shortage of 1.4 s on all nodes, one worker ran the rest of the search alone. | An idle driver skipped the retry after 30 s. | It retries by a handover, with a delay that doubles. |
 
 **What remains.** A full disk still excludes its node, so the cascade still happens and costs time. In a setting where even an undisturbed search fills a disk, whether the job completes depends on timing.
 

@@ -89,7 +89,8 @@ TEST_P(ShortDiskTest, SecondBriefShortageDoesNotDiscardTheSearch) {
     const std::uint64_t wait_count = job.count_probes("engine.wait_for_capacity");
     // The driver's disk fills last, so that the same node decides both times.
     for (const NodeId node_id : {1, 2}) job.simulator.get_disk(node_id).set_capacity(0);
-    job.wait_for_job(0, [](const Job& shown) { return shown.progress.value().node_count == 1; });
+    job.wait_for_job(
+        0, [](const Job& shown) { return shown.progress && shown.progress->node_count == 1; });
     limit_node_disks(job, 0);
     ASSERT_TRUE(job.simulator.run_until(
         [&] { return job.count_probes("engine.wait_for_capacity") > wait_count; }, 5min));
@@ -118,6 +119,26 @@ TEST_P(ShortDiskTest, JobThatFitsOnNoDisksFailsAlthoughEachOfItsSearchesLosesANo
   }
   EXPECT_THAT(job.wait_for_depth(0, 0).error, ::testing::HasSubstr("nodes cannot store"));
   EXPECT_EQ(count_starts(), 3);
+}
+
+TEST_P(ShortDiskTest, NodesReturnToASearchThatAWorkerHasTakenOver) {
+  Scenario scenario = create_scenario(4, 1);
+  scenario.options.worker_count = 1;
+  RunningJob job(scenario);
+  // The search then outlasts the retry delay.
+  for (NodeId node_id = 0; node_id < 4; ++node_id) job.simulator.slow_down_compute(node_id, 3);
+  limit_node_disks(job, 0);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.drive_with_full_disk") > 0; }, 5min));
+  limit_node_disks(job, Disk::kUnlimitedCapacity);
+  job.simulator.run_for(10s);
+  const std::uint64_t recovery_count = job.count_probes("engine.recovery");
+  const Job widened = job.wait_for_job(0, [](const Job& shown) {
+    return shown.has_ended() || (shown.progress && shown.progress->node_count == 4);
+  });
+  EXPECT_FALSE(widened.has_ended());
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.recovery"), recovery_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Representations, ShortDiskTest, ::testing::Values(std::nullopt, 20));

@@ -92,6 +92,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::vector<NodeId> replay_member_ids;  // With the draining nodes.
     std::unique_ptr<Timer> interruption_timer;
     std::unique_ptr<Timer> release_timer;
+    std::unique_ptr<Timer> storage_retry_timer;
     std::optional<TimePoint> leave_time;  // Since when a stopping member has waited for it.
     std::set<BootId> evacuating_boot_ids;
   };
@@ -111,6 +112,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] RecoverySituation describe_situation(const RecoveryInput& input);
   // Performs any decision but kRun.
   void apply_decision(RecoveryDecision decision, const RecoverySituation& situation);
+  // Gives the nodes whose disks were full ranges again, by a later handover.
+  void schedule_storage_retry();
   // Returns true if the replies change the terms of the invitation, which must then be repeated.
   bool update_invitation_terms(const RecoveryInput& input);
   // Makes the members interrupt their step after `delay`.

@@ -175,6 +175,19 @@ void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituatio
   schedule_recovery(awaits_restart ? tuning_.silence_timeout / 4 : kStorageRetryDelay);
 }
 
+// Each retry on disks that are still full costs a recovery per node, so the delay doubles.
+void JobDriver::schedule_storage_retry() {
+  constexpr std::uint32_t kMaxDoublingCount = 7;
+  record_probe("engine.drive_with_full_disk");
+  const std::uint32_t retry_count =
+      node_.get_counters(request_.job_id)->storage_failures.retry_count;
+  attempt_->storage_retry_timer = environment_.clock->start_timer(
+      kStorageRetryDelay * (1 << std::min(retry_count, kMaxDoublingCount)), bind_to_attempt([this] {
+        is_waiting_for_storage_ = true;
+        request_handover();
+      }));
+}
+
 bool JobDriver::update_invitation_terms(const RecoveryInput& input) {
   const wire::Invite& invite = attempt_->member->get_invite();
   const std::uint64_t min_capacity_bytes = find_newest_state(input).min_capacity_bytes();
@@ -265,7 +278,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                         selection.unreachable_ids.size()))
     request_driver_change();
   input.is_driver_idle = attempt_->is_driver_idle = situation.can_driver_idle;
-  if (input.is_driver_idle) record_probe("engine.drive_with_full_disk");
+  if (input.is_driver_idle) schedule_storage_retry();
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {
