@@ -60,16 +60,22 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
 
 // Returns the most searches, of at most all positions each, that one attempt of a job can have run.
 // The limits of concurrent bounded jobs count too, because a probe names no job.
-std::uint64_t count_max_searches(const SearchBudget& budget, const PuzzleResult& result,
+std::uint64_t count_max_searches(const SearchBudget& budget, const TrackedJob& job,
                                  const SearchStatistics& statistics) {
   const std::uint64_t exhaustive_count = budget.has_second_search ? 2 : 1;
   if (!budget.earlier_limit_count) return exhaustive_count;
   const std::uint64_t limit_count = count_unsolved_limits() - *budget.earlier_limit_count;
   // The last limit has found the solution, or has pruned no position of an unsolvable puzzle.
-  const bool has_last_limit = statistics.method == SearchMethod::kBounded || !*result.solvable;
+  const bool has_last_limit =
+      statistics.method == SearchMethod::kBounded || !*job.puzzle->result.solvable;
   // An exhaustive search can have ended early for the bounded ones.
   const bool has_early_end = has_last_limit || limit_count > 0;
-  return exhaustive_count + limit_count + (has_last_limit ? 1 : 0) + (has_early_end ? 1 : 0);
+  const std::uint64_t search_count =
+      exhaustive_count + limit_count + (has_last_limit ? 1 : 0) + (has_early_end ? 1 : 0);
+  if (has_last_limit || job.submission.options.method == SearchMethod::kBounded)
+    return search_count;
+  // `auto` abandons its bounded searches before they cost more than the exhaustive one.
+  return std::min(search_count, 2 * exhaustive_count);
 }
 
 // Promise 5. Each attempt expands a position at most once per search.
@@ -84,7 +90,7 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   const std::string& source_id = reply.reused_job_id.empty() ? job.id : reply.reused_job_id;
   const std::uint64_t maximum =
       job.puzzle->result.reachable_positions * (statistics.recoveries + 1) *
-      count_max_searches(cluster.search_budgets.at(source_id), job.puzzle->result, statistics);
+      count_max_searches(cluster.search_budgets.at(source_id), job, statistics);
   cluster.expect_true(
       statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
       "expansions: {} has positions_expanded={} outside [{}, {}] with recoveries={}",
