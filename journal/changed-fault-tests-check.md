@@ -1,0 +1,49 @@
+# Are the changed fault tests as strict as before?
+
+A model that wrote none of them read every change to an existing test, model, planted bug and required probe from release 0.5.0 (4934a898) to c135d7cd.
+It built and ran nothing, so the rates below are their authors'. "Corrected" means that it reported a gap, and read the correction.
+
+## Looser, or not narrow
+
+| test | change | verdict |
+| --- | --- | --- |
+| `PartialCutTest`, `simulation_wide_partial_cut` | 8 or more seeds instead of one. Up to 2 of 8, or 8 of 16 with 81 nodes, may take 300 s instead of 25 s. | **Looser.** The known issue ends at 130 s, and no cut of 23 nodes was slow. The guarantee lost its "rarely 40 s". |
+| `NodeLossTest.CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur` | The median of 7 seeds is below 1.9, instead of one seed below 2. None may restart. 1.3 is an expected failure. | Stricter on the median, but **three seeds have no bound**. |
+| `faults_large_random_auto` | Accepts a worker's stop of 15 to 39 s. | Expected failure with a row. **It does not require the replay** that the row names. |
+| `faults_combined` | New in CI. Accepts any stop of 15 to 29 s. | **It does not require the stall** of the row, which does not name it. |
+| `faults_large_wipe-in-turn_auto`, `faults_large_wipe-periodically_positions` | Accept restarts at depth 0. | Expected failures with a row, but **for any number of restarts**. The second no longer checks the resumption at all. |
+| `CatchUpTest.*WaitForA{LiveNode,LoadingNode}*`, `NewClusterStartsOnceANodeWithAnUnreadableStoreStops`; `RESTORED_STORE` of `catch_up.pml` | Removed with the wait for a loading store. | **A weaker promise:** a new cluster answers 404 until the store has loaded. Corrected: that is a stated limit, and three tests show that no job is lost. |
+| `roles_test.py` | A designer gets 503 without a majority, instead of a stored result. | **A weaker promise,** for a stronger one on revocations. The changelog states it. |
+| `LocalSearchTest` | 10 MiB instead of 8. | Looser, but no fault test. The changelog states the earlier memory limit. |
+
+## As strict, or stricter
+
+| test | change | verdict |
+| --- | --- | --- |
+| `--combined`, `--stops` | A stop has 65 s again. Dense runs and handover timeouts have bounds. Vanished runs meet every fault. | Stricter. A stop during a resize may count a recovery, which has no row. |
+| Seeds 91020 and 1000108 | Removed. | Replaced by a required replay with a mismatch, and by an aimed test with a planted bug. |
+| The simulator's promise checker and clients | Bounded jobs have a bound. Tags, priorities, ended imports and workers' files are checked. | Stricter. Corrected: concurrent limits had raised an exhaustive job's bound. |
+| The count of searches without a fault | Omits planned handovers. | As strict: recoveries must still be 0, and each position expanded once. |
+| `CutOfWrongInputTest`, `ReplayTest` | The fault may follow the now earlier mismatch. A bit error or an edited snapshot reaches the later checks. | As strict; planted bugs need both. |
+| Planted bugs | Three left with their code, and four are new. A kill or a `CHECK` made for the bug detects nothing. | Stricter. |
+| Required probes | Two are restored, and three are new. | Stricter. |
+| `JoiningMemberTest`, `RecoveryTest.CountsARecovery*` | 32 and 12 seeds instead of one. | Stricter. |
+| `SpillTest`, `ResizedSearchTest`, `WorkerDeletionTest` | No disk failure; at most 2 recoveries; absent workers are named. | Stricter. The tiny disk is a narrow expected failure. |
+| `DriverLossTest.Resubmission*` | New. | Corrected: it had passed without its fix. |
+| `CatchUpRuleTest`, other `CatchUpTest`s, `StoreFaultTest`, `ResizeTest.EpochMarkers*` | A majority of empty stores waits for the operator. A hung store no longer stops a new cluster. | Stricter on safety. |
+| `StableListingTest`, `ResultReuseTest`, `RecoveryPolicyTest`, `SearchLogTest`, the store's and frames' tests | Follow the new records, fields and versions. | As strict. |
+| `catch_up.pml` | `ANY_WIPES` replaces the rules for corrupt stores. Liveness excepts a lost majority. | Stricter on safety, and as the guarantees state. |
+| `claims.pml`, `revocation.pml`, `flow_control.pml` | More faults and properties. | Stricter. The one excluded case of the claims has a row and a test. |
+| `faults_stop-during-stall`, `known_bug_*` | Only 15 to 29 s with status 0. A timeout or a failed set-up fails. | Stricter. |
+| The history checker, `restore-backup` | Checks tags and priorities, and permits an imported tombstone of an unshown job. The restore runs a bootstrap. | As strict. |
+| `known_bug_position_space_memory`, `known_bug_failed_allocation` | Their triggers are regular tests of `cli_limits`. The second keeps a harder trigger. | As strict. Corrected: the first had three searches instead of six. |
+| `known_bug_up_after_copied_config` | Replaced by tests of `cli_launch` and of the data directories. | As strict. After a reboot, [old stores are undetectable](undetected-old-stores.md). |
+| The command line's tests of data directories, launches, ssh, upgrades and resizes; `install_kubernetes` | Nodes wait with status 3 where `up` refused with 2. The test of 0.4.1's job marker left with its code. | As strict. Corrected: a check of `up` on removed nodes had been dropped. |
+| `cli_store_damage` | Restarts until the databases are equal. | As strict: every node must still salvage. |
+
+## Documents
+
+- Seventeen rows of the known issues have no test. Every test that a row names exists.
+- `analyze` can now fail by a default time limit, which the guarantees permit and the changelog states.
+- The README still describes a known issue that has no row.
+- The changelog's list of possibly wrong results omits the [vanished runs](bugs/vanished-runs.md).
