@@ -19,8 +19,11 @@ None of these was built. The cluster cannot see that a disk is gone, so the oper
 **A wrong guess.** The first poll of the workers had a timeout of 500 ms, and blocked the write of new grants. On a simulated disk with 200 ms per operation, the polls
 queued up and none was answered in time, so the entry stayed. Polls and writes now overlap, which `spec/external_holders.pml` (152 states) covers.
 
+The first version also knew a worker by its address. A tester, a model, showed that one with a new address was named forever, and that an empty directory at the old address
+cleared the entry. The key is now a random ID in the data directory (`test_worker_is_known_by_its_data_directory_and_not_its_address`).
+
 **Cost.** A deletion takes one more round. The coordinator writes the record when a worker gets a new job, and when it has removed that job's files; a search waits for neither.
 
 **Limits.** A range also has the jobs between its ends, and a worker that leaves within about 2 s of a job's end can be named although it has no file. An entry is missed if the
 coordinator fails within the milliseconds of its write and the worker leaves before the next coordinator has the share, or if a cut-off coordinator's last write outranks its
-successor's only one. A new disk under a worker's old address clears the entry. Workers that left before the upgrade are unknown.
+successor's only one. Copies of one data directory share an entry. Workers that left before the upgrade are unknown.

@@ -19,10 +19,14 @@ Proposal create_holder_proposal(Record record = nullptr) {
   return {.id = kHolderRecordId, .record = std::move(record), .includes_claim = true};
 }
 
-std::map<std::string, NodeId> list_worker_addresses(const Roster& roster) {
-  std::map<std::string, NodeId> ids_by_address;
-  for (const Worker& worker : roster.get_workers()) ids_by_address[worker.address] = worker.id;
-  return ids_by_address;
+const std::string& get_worker_key(const Worker& worker) {
+  return worker.directory_id.empty() ? worker.address : worker.directory_id;
+}
+
+std::map<std::string, NodeId> list_worker_keys(const Roster& roster) {
+  std::map<std::string, NodeId> ids_by_key;
+  for (const Worker& worker : roster.get_workers()) ids_by_key[get_worker_key(worker)] = worker.id;
+  return ids_by_key;
 }
 
 std::vector<NodeId> list_removed_ids(const Configuration& configuration) {
@@ -35,17 +39,17 @@ std::vector<NodeId> list_removed_ids(const Configuration& configuration) {
 
 void add_worker_entries(const std::map<std::string, HolderList::WorkerEntry>& added,
                         std::map<std::string, HolderList::WorkerEntry>& entries) {
-  for (const auto& [address, entry] : added) {
-    HolderList::WorkerEntry& known = entries[address];
+  for (const auto& [key, entry] : added) {
+    HolderList::WorkerEntry& known = entries[key];
     known.id = entry.id;
     known.jobs.add_range(entry.jobs);
   }
 }
 
-// The combined entry has an address that no worker can have, so only the operator clears it.
+// The combined entry has a key that no worker can have, so only the operator clears it.
 void limit_worker_entries(const Roster& roster, HolderList& holders) {
   if (holders.workers.size() <= kMaxWorkerEntryCount) return;
-  const auto listed_ids = list_worker_addresses(roster);
+  const auto listed_ids = list_worker_keys(roster);
   HolderList::WorkerEntry combined;
   std::erase_if(holders.workers, [&](const auto& entry) {
     if (listed_ids.contains(entry.first)) return false;
@@ -70,7 +74,7 @@ void ExternalHolders::handle_allocation(const std::vector<ShareClaim*>& claims) 
     for (const NodeId id : claim->machine_ids) {
       const Worker* const worker = context_.environment.roster->find_worker(id);
       if (worker == nullptr) continue;
-      HolderList::WorkerEntry& entry = grants_[worker->address];
+      HolderList::WorkerEntry& entry = grants_[get_worker_key(*worker)];
       entry.id = id;
       entry.jobs.add_range({claim->rank.submitted_at_us, claim->rank.submitted_at_us});
     }
@@ -103,8 +107,8 @@ void ExternalHolders::update_record() {
 void ExternalHolders::poll_workers() {
   std::map<NodeId, Worker> targets;
   for (const Worker& worker : context_.environment.roster->get_workers()) {
-    const auto entry = known_holders_.workers.find(worker.address);
-    const auto grant = grants_.find(worker.address);
+    const auto entry = known_holders_.workers.find(get_worker_key(worker));
+    const auto grant = grants_.find(get_worker_key(worker));
     if (entry != known_holders_.workers.end() &&
         (grant == grants_.end() || grant->second.jobs != entry->second.jobs)) {
       targets[worker.id] = worker;
@@ -134,18 +138,19 @@ void ExternalHolders::apply_poll_reply(const Worker& worker, const wire::Erasure
     jobs.add_range({*time_us, *time_us});
   }
   // The reply can precede the worker's first file of a job that it has been granted to.
-  if (const auto grant = grants_since_poll_.find(worker.address); grant != grants_since_poll_.end())
+  if (const auto grant = grants_since_poll_.find(get_worker_key(worker));
+      grant != grants_since_poll_.end())
     jobs.add_range(grant->second.jobs);
-  const auto entry = known_holders_.workers.find(worker.address);
+  const auto entry = known_holders_.workers.find(get_worker_key(worker));
   if (entry != known_holders_.workers.end() && entry->second.jobs != jobs)
-    polled_files_[worker.address] = {worker.id, jobs};
+    polled_files_[get_worker_key(worker)] = {worker.id, jobs};
 }
 
 void ExternalHolders::save_changes() {
   is_saving_ = true;
   const Workers grants = std::exchange(unsaved_grants_, {});
   const auto edit = [this, grants, files = std::exchange(polled_files_, {})](HolderList& holders) {
-    for (const auto& [address, entry] : files) holders.workers[address] = entry;
+    for (const auto& [key, entry] : files) holders.workers[key] = entry;
     if (!files.empty()) add_worker_entries(grants_since_poll_, holders.workers);
     add_worker_entries(grants, holders.workers);
     std::erase_if(holders.workers, [](const auto& entry) { return entry.second.jobs.is_empty(); });
@@ -202,9 +207,9 @@ void ExternalHolders::list_absent_machines(const MachinesCallback& callback) {
       machines.push_back(
           {id, false, entry == holders.removed_nodes.end() ? kAllJobs : entry->second});
     }
-    const auto listed_ids = list_worker_addresses(*roster);
-    for (const auto& [address, entry] : holders.workers) {
-      if (!listed_ids.contains(address)) machines.push_back({entry.id, true, entry.jobs});
+    const auto listed_ids = list_worker_keys(*roster);
+    for (const auto& [key, entry] : holders.workers) {
+      if (!listed_ids.contains(key)) machines.push_back({entry.id, true, entry.jobs});
     }
     callback(std::move(machines));
   };
@@ -215,7 +220,7 @@ void ExternalHolders::forget_absent_machines(const ServiceCallback<std::monostat
   const auto edit = [roster = context_.environment.roster](HolderList& holders) {
     for (const NodeId id : list_removed_ids(roster->get_configuration()))
       holders.removed_nodes[id] = {};
-    const auto listed_ids = list_worker_addresses(*roster);
+    const auto listed_ids = list_worker_keys(*roster);
     std::erase_if(holders.workers,
                   [&](const auto& entry) { return !listed_ids.contains(entry.first); });
   };

@@ -8,15 +8,15 @@ Record create_holder_record(const HolderList& holders, const Record& previous) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(kHolderRecordId));
   fields.set_generation(get_version(previous).generation + 1);
-  const auto add_holder = [&](NodeId id, const std::string& address, const SubmissionRange& jobs) {
+  const auto add_holder = [&](NodeId id, const std::string& key, const SubmissionRange& jobs) {
     stored::Holder& holder = *fields.add_holders();
     holder.set_machine_id(id);
-    holder.set_worker_address(address);
+    holder.set_worker_key(key);
     holder.set_min_submitted_at_us(jobs.min_time_us);
     holder.set_max_submitted_at_us(jobs.max_time_us);
   };
   for (const auto& [id, jobs] : holders.removed_nodes) add_holder(id, "", jobs);
-  for (const auto& [address, worker] : holders.workers) add_holder(worker.id, address, worker.jobs);
+  for (const auto& [key, worker] : holders.workers) add_holder(worker.id, key, worker.jobs);
   return encode_record(std::move(fields), RecordState::kAbsent);
 }
 
@@ -26,10 +26,10 @@ HolderList decode_holder_record(const Record& record) {
   const stored::JobRecord fields = parse_fields(*record);
   for (const stored::Holder& holder : fields.holders()) {
     const SubmissionRange jobs{holder.min_submitted_at_us(), holder.max_submitted_at_us()};
-    if (holder.worker_address().empty()) {
+    if (holder.worker_key().empty()) {
       holders.removed_nodes[holder.machine_id()] = jobs;
     } else {
-      holders.workers[holder.worker_address()] = {holder.machine_id(), jobs};
+      holders.workers[holder.worker_key()] = {holder.machine_id(), jobs};
     }
   }
   return holders;

@@ -29,14 +29,14 @@ struct SubmissionRange {
 
 struct HolderList {
   struct WorkerEntry {
-    NodeId id = 0;  // Of the last process with this address.
+    NodeId id = 0;  // Of the last process with this directory.
     SubmissionRange jobs;
     bool operator==(const WorkerEntry&) const = default;
   };
 
   // A removed node without an entry can hold any job, and one with an empty range holds none.
   std::map<NodeId, SubmissionRange> removed_nodes;
-  // By address, because a worker that restarts has a new ID. No range is empty.
+  // By data directory, because a worker that restarts has a new ID. No range is empty.
   std::map<std::string, WorkerEntry> workers;
 
   bool operator==(const HolderList&) const = default;

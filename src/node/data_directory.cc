@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 #include <regex>
 #include <string_view>
 
@@ -31,6 +32,16 @@ std::string read_identity(const std::filesystem::path& path) {
   const bool is_valid =
       std::regex_match(text, std::regex("cluster [0-9a-f]{16} (node [0-9]+|worker)"));
   return is_valid ? text : "";
+}
+
+constexpr const char* kWorkerDirectoryIdName = "directory-id";
+
+// Returns no text if the file is absent or empty. Any other text is an ID.
+std::string read_worker_directory_id(const std::filesystem::path& directory) {
+  constexpr std::uint64_t kDirectoryIdSize = 16;
+  if (!has_file(directory / kWorkerDirectoryIdName)) return "";
+  const FileDescriptor file(directory / kWorkerDirectoryIdName, O_RDONLY);
+  return file.read_bytes(0, std::min(file.get_size(), kDirectoryIdSize));
 }
 
 // Recognizes a job store by its metadata, because the target of a link can have any path.
@@ -78,6 +89,12 @@ DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_i
         "data directory {} belongs to a node that has been removed from its cluster by a resize",
         path_.string()));
   }
+  if (!node_id) {
+    std::random_device device;
+    worker_directory_id_ = read_worker_directory_id(path_);
+    if (worker_directory_id_.empty())
+      worker_directory_id_ = fmt::format("{:08x}{:08x}", device(), device());
+  }
   bind_directory();
 }
 
@@ -114,12 +131,14 @@ void DataDirectory::bind_directory() {
       write_file_durably(paths[index], expected_identity_, 0644);
     }
   }
+  if (!worker_directory_id_.empty() && read_worker_directory_id(path_) != worker_directory_id_)
+    write_file_durably(path_ / kWorkerDirectoryIdName, worker_directory_id_, 0644);
 }
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
-  static const std::regex kEntryNames(
-      fmt::format(R"(identity(\.copy)?|lock|positions|removed|cluster-[0-9a-f]{{16}}|jobs\.db{})",
-                  kStoreSuffixPattern));
+  static const std::regex kEntryNames(fmt::format(
+      R"(identity(\.copy)?|directory-id|lock|positions|removed|cluster-[0-9a-f]{{16}}|jobs\.db{})",
+      kStoreSuffixPattern));
   if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
   return std::ranges::any_of(

@@ -37,11 +37,15 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }
   [[nodiscard]] std::filesystem::path get_position_directory() const { return path_ / "positions"; }
 
+  // Returns the random text by which deletions recognize a worker's directory, or none on a node.
+  [[nodiscard]] const std::string& get_worker_directory_id() const { return worker_directory_id_; }
+
  private:
   void bind_directory();
 
   std::filesystem::path path_;
   std::string expected_identity_;
+  std::string worker_directory_id_;
   std::optional<FileDescriptor> directory_lock_;  // It outlasts a deletion of the contents.
   std::optional<FileDescriptor> file_lock_;       // Only a lock on a file spans NFS hosts.
 };

@@ -147,6 +147,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   file_system_ = create_posix_file_system(data_directory_.get_position_directory(), file_options);
   if (options_.worker_address) {
     environment_.worker_address = format_network_address(*options_.worker_address);
+    environment_.worker_directory_id = data_directory_.get_worker_directory_id();
   } else {
     open_record_store();
   }

@@ -129,6 +129,7 @@ struct Environment {
   std::uint32_t min_ready_epoch = 0;     // This node is ready in no earlier configuration.
   bool has_only_loopback_links = false;  // All nodes are on this machine.
   std::string worker_address;            // Empty on a node.
+  std::string worker_directory_id;       // See Worker::directory_id.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
   // Grants the part of that limit which the process can allocate.
   MemoryAccountant memory_accountant = MemoryAccountant();

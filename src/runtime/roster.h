@@ -16,6 +16,8 @@ inline constexpr std::size_t kMaxWorkerCount = 4096;
 struct Worker {
   NodeId id = 0;        // Above every node's ID, and new at each start.
   std::string address;  // "host:port". Empty at a vacant position of a Roster.
+  // Random, and kept in its data directory. Empty if the address identifies its disk.
+  std::string directory_id{};
   bool operator==(const Worker&) const = default;
 };
 

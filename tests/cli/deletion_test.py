@@ -50,16 +50,18 @@ class DeletionTest(CommandTest):
                 paths.append(str(path.relative_to(self.directory)))
         return paths
 
-    def start_worker(self):
+    def start_worker(self, name="worker", port=0):
+        """Returns the process and its port."""
         reservation = self.enterContext(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        command = [BINARY, "worker", "--address", f"127.0.0.1:{reservation.getsockname()[1]}"]
-        command += ["--data-dir", self.directory / "worker", *NODE_RESOURCES]
-        log = self.enterContext(self.write_file("worker/log", "").open("w"))
+        reservation.bind(("127.0.0.1", port))
+        port = reservation.getsockname()[1]
+        command = [BINARY, "worker", "--address", f"127.0.0.1:{port}"]
+        command += ["--data-dir", self.directory / name, *NODE_RESOURCES]
+        log = self.enterContext(self.write_file(f"{name}/log", "").open("w"))
         worker = subprocess.Popen(map(str, command), env=self.environment, stderr=log)
         self.addCleanup(self.enterContext(worker).kill)
-        return worker
+        return worker, port
 
     def test_tag_leaves_every_file_and_no_backup_revives_it(self):
         path = self.write_marked_puzzle(HUARONG_DAO)
@@ -105,12 +107,34 @@ class DeletionTest(CommandTest):
         self.assertEqual(self.list_remains(job["id"]), [])
         self.run_neroli("delete", job["id"])
 
-    def test_command_names_a_departed_worker_until_it_is_forgotten(self):
-        worker = self.start_worker()
+    def kill_worker_with_files(self):
+        """Returns the job of the files, and the worker's port."""
+        worker, port = self.start_worker()
         path = self.write_marked_puzzle(LARGE_PUZZLE)
         [job] = self.run_json("submit", path, "--representation", "positions")
         wait_until(lambda: "worker/" in "".join(self.list_files(job)), "the worker has a file")
         worker.kill()
+        worker.wait()
+        return job, port
+
+    def test_worker_is_known_by_its_data_directory_and_not_its_address(self):
+        job, port = self.kill_worker_with_files()
+        self.start_worker("other", port)
+        wait_until(
+            lambda: any(self.directory.glob(f"other/positions/{job['id']}*")),
+            "the other worker has replaced it",
+        )
+        process = self.run_neroli("delete", job["id"], expected_status=1)
+        self.assertIn("not confirmed by worker", process.stderr)
+        self.start_worker()
+        wait_until(
+            lambda: not self.run_neroli("delete", job["id"], expected_status=None).returncode,
+            "the worker has rejoined at another address",
+        )
+        self.assertEqual(self.list_remains(job["id"]), [])
+
+    def test_command_names_a_departed_worker_until_it_is_forgotten(self):
+        job, _ = self.kill_worker_with_files()
         [other_job] = self.run_json("solve", PARKING, "--config", self.config)
         wait_until(
             lambda: not self.run_neroli("delete", other_job["id"], expected_status=None).returncode,

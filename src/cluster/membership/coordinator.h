@@ -41,6 +41,11 @@ inline void encode_ballot(const Ballot& ballot, wire::Ballot& encoded) {
 inline void encode_worker(const Worker& worker, wire::Worker& encoded) {
   encoded.set_id(worker.id);
   encoded.set_address(worker.address);
+  encoded.set_directory_id(worker.directory_id);
+}
+
+inline Worker decode_worker(const wire::Worker& encoded) {
+  return {encoded.id(), encoded.address(), encoded.directory_id()};
 }
 
 // The failure detector of an elected node, which also lists the workers. Each heartbeat carries the

@@ -175,7 +175,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
     coordinator_->request_heartbeat();
   }
   if (request.has_join() && coordinator_) {
-    coordinator_->add_worker({request.join().id(), request.join().address()});
+    coordinator_->add_worker(decode_worker(request.join()));
   } else if (request.has_join() && origin == request.join().id() && get_coordinator_id()) {
     notify_node(*coordinator_id_, request);
   }
@@ -228,7 +228,7 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
   if (heartbeat.has_roster() && heartbeat.roster_id() != roster_id_) {
     std::vector<Worker> workers;
     for (const wire::Worker& worker : heartbeat.roster().workers())
-      workers.push_back({worker.id(), worker.address()});
+      workers.push_back(decode_worker(worker));
     set_roster(heartbeat.roster_id(), std::move(workers));
   }
   std::vector<NodeState> view = view_;
@@ -347,7 +347,9 @@ void Membership::request_join(std::size_t attempt_count) {
         environment_.worker_address);
   }
   wire::MembershipRequest request;
-  encode_worker({environment_.node_id, environment_.worker_address}, *request.mutable_join());
+  encode_worker(
+      {environment_.node_id, environment_.worker_address, environment_.worker_directory_id},
+      *request.mutable_join());
   const std::vector<NodeId>& node_ids = environment_.configuration->get_node_ids();
   const NodeId node = node_ids[environment_.generate_random() % node_ids.size()];
   listener_.prepare_join(node, [this, node, request] { notify_node(node, request); });
