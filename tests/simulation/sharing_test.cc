@@ -39,21 +39,38 @@ std::uint32_t find_max_width(const SearchStatistics& statistics) {
   return width;
 }
 
+struct WideJobTimes {
+  double job_seconds = 0;
+  double round_seconds = 0;  // Per round with several members.
+};
+
+// Precondition: `scenario` has 100 machines.
+WideJobTimes measure_wide_job(const Scenario& scenario) {
+  LargeJob job(scenario, get_large_job_puzzle());
+  EXPECT_EQ(job.cluster.get_service(0).get_cluster_status().workers.size(),
+            scenario.options.worker_count);
+  job.submit_job(0);
+  const SearchStatistics statistics = verify_single_expansion(job);
+  EXPECT_EQ(find_max_width(statistics), 100);
+  const double seconds = job.wait_for_end(0).elapsed_seconds;
+  return {seconds, seconds / static_cast<double>(statistics.timeline.size())};
+}
+
+TEST(WorkerTest, RunsRoundsAsFastAsTheSameNumberOfNodes) {
+  EXPECT_LT(measure_wide_job(create_worker_scenario(97)).round_seconds,
+            1.1 * measure_wide_job(create_large_job_scenario(100, 1)).round_seconds);
+}
+
+// The driver searches alone until the slowest machine has joined, and its rounds need no message.
+// One latency outlier can thus halve the job's time.
 TEST(WorkerTest, SearchesAsFastAsTheSameNumberOfNodes) {
-  const auto measure_job_and_round_seconds = [](const Scenario& scenario) {
-    LargeJob job(scenario, get_large_job_puzzle());
-    EXPECT_EQ(job.cluster.get_service(0).get_cluster_status().workers.size(),
-              scenario.options.worker_count);
-    job.submit_job(0);
-    const SearchStatistics statistics = verify_single_expansion(job);
-    EXPECT_EQ(find_max_width(statistics), 100);
-    const double seconds = job.wait_for_end(0).elapsed_seconds;
-    return std::pair(seconds, seconds / static_cast<double>(statistics.timeline.size()));
+  const auto measure_job_seconds = [](Scenario scenario) {
+    scenario.options.message_latency.outlier_probability = 0;
+    scenario.options.work_duration.outlier_probability = 0;
+    return measure_wide_job(scenario).job_seconds;
   };
-  const auto worker_seconds = measure_job_and_round_seconds(create_worker_scenario(97));
-  const auto node_seconds = measure_job_and_round_seconds(create_large_job_scenario(100, 1));
-  EXPECT_LT(worker_seconds.first, 1.1 * node_seconds.first);
-  EXPECT_LT(worker_seconds.second, 1.1 * node_seconds.second);
+  EXPECT_LT(measure_job_seconds(create_worker_scenario(97)),
+            1.1 * measure_job_seconds(create_large_job_scenario(100, 1)));
 }
 
 TEST(WorkerTest, JoinsARunningSearch) {

@@ -63,9 +63,13 @@ INSTANTIATE_TEST_SUITE_P(Representations, StreamedReplayTest, ::testing::Bool())
 TEST(CheapestResumptionTest, SearchWithoutACheckpointStartsAgainIfMostMembersAreLost) {
   for (const NodeId first_lost_id : {7, 2}) {
     SCOPED_TRACE(testing::Message() << "first_lost_id=" << first_lost_id);
-    RunningJob job(add_workers(create_scenario_without_checkpoints(9)), kLossDepth);
+    Scenario scenario = add_workers(create_scenario_without_checkpoints(9));
+    // The driver searches alone until the others join, and those depths need no replay. With tasks
+    // as long as the slowest message, they are few, so the loss costs over 2/3 of the work.
+    scenario.options.work_duration = {5ms, 10ms, 0, 10ms};
+    RunningJob job(scenario, kLossDepth);
     for (NodeId node_id = first_lost_id; node_id < 9; ++node_id) job.simulator.crash_node(node_id);
-    job.verify_result(0);
+    ASSERT_LT(job.verify_result(0).timeline.at(0).depth, 10);
     EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), first_lost_id == 2 ? 1 : 0);
   }
 }
