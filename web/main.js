@@ -10,6 +10,7 @@ import {
   getToken,
   getUserName,
   hasSessionEnded,
+  loadSession,
   openUserItems,
   signOut,
   takeSessionMessage,
@@ -110,8 +111,14 @@ handleClicks("forget-token", async () => {
 });
 // The browser can keep this document, and show it again on Back.
 window.addEventListener("pagehide", stopSession);
+window.addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  loadSession(true);
+  restartSession();
+});
 window.addEventListener("unauthorized", ({ detail }) => restartSession(detail));
 window.addEventListener("hashchange", showRoute);
 
 guardDoubleClicks();
+loadSession(false);
 restartSession(takeSessionMessage());

@@ -39,25 +39,27 @@ function changeSignOutMarker() {
 // A tab that has shown another site may have signed out on a node there. After a reload, the
 // previous page ends later than the navigation starts.
 function hasTabLeftOrigin() {
-  const leaveTime = Number(tabSessions.readItem(LEAVE_TIME_KEY) ?? Number.POSITIVE_INFINITY);
+  // Firefox can lose the write of a page that another site replaces, and a crash has none.
+  const isReload = performance.getEntriesByType("navigation")[0]?.type === "reload";
+  const leaveTime = Number(tabSessions.readItem(LEAVE_TIME_KEY) ?? (isReload ? Date.now() : 0));
   tabSessions.writeItem(LEAVE_TIME_KEY, null);
   return leaveTime + CLOCK_TOLERANCE_MS < Date.now() - performance.now();
 }
 
-if (hasTabLeftOrigin()) tabSessions.writeItem(SESSION_KEY, null);
 window.addEventListener("pagehide", () => tabSessions.writeItem(LEAVE_TIME_KEY, `${Date.now()}`));
-window.addEventListener("pageshow", ({ persisted }) => {
-  if (!persisted) return;
-  tabSessions.writeItem(SESSION_KEY, null);
-  location.reload();
-});
 
 // {token, marker, userName, isRemembered}, or null. `userName` is null until a node has named it.
 // It never changes to a session that another tab stores.
-let session = readSession(tabSessions) ?? readSession(rememberedSessions);
-tabSessions.writeItem(SESSION_KEY, session && JSON.stringify(session));
+let session = null;
 // A token that has been rotated since still unseals its items.
 const rejectedTokens = [];
+
+// `isRestored`: the browser shows this document again, on Back or Forward.
+export function loadSession(isRestored) {
+  const hasLeft = hasTabLeftOrigin() || isRestored;
+  session = (hasLeft ? null : readSession(tabSessions)) ?? readSession(rememberedSessions);
+  tabSessions.writeItem(SESSION_KEY, session && JSON.stringify(session));
+}
 
 export const getToken = () => session?.token ?? null;
 export const getUserName = () => session?.userName ?? null;
