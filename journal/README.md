@@ -91,6 +91,7 @@ describes the current release.
 | [Privacy](privacy-check.md), [resizes](resize-check.md) | Do roles, deletions and resizes hold under faults? |
 | [Endurance in simulation](endurance-check.md), [on processes](endurance-process-check.md) | Do stops, spills, replays and copies hold together? |
 | [Promises of 0.5.0](promise-check-0.5.0.md), [its last changes](release-changes-check.md) | Do results stay exact where its mechanisms meet? |
+| [Changed fault tests](changed-fault-tests-check.md) | Are they as strict as those of 0.5.0? |
 | [Upgrades to 0.5.0](upgrade-check-0.5.0.md) | Do earlier releases upgrade whole, and do their bugs stay fixed? |
 | [Interface review](interface-review.md) | What did a model that had not written the code find? |
 | [Deployment](deployment.md) | How are containers, ARM and the Python client checked? |
@@ -115,6 +116,7 @@ its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts o
 
 | entry | content |
 | --- | --- |
+| [After 0.5.0](figures-after-0.5.0.md) | The cost of the fixes |
 | 0.5.0 on [one machine](figures-0.5.0.md) and on [clusters](figures-0.5.0-cluster.md) | Targets, limits, and where the time goes |
 | [0.4.1](figures-0.4.1.md) | Its cost against 0.4.0 |
 | 0.4.0 on [a cluster](figures-0.4.0-cluster.md) | Targets, predictions and misses |

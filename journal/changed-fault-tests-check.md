@@ -43,7 +43,16 @@ It built and ran nothing, so the rates below are their authors'. "Corrected" mea
 
 ## Documents
 
-- Seventeen rows of the known issues have no test. Every test that a row names exists.
+- Seventeen rows of the known issues had no test. Every test that a row names exists.
 - `analyze` can now fail by a default time limit, which the guarantees permit and the changelog states.
-- The README still describes a known issue that has no row.
-- The changelog's list of possibly wrong results omits the [vanished runs](bugs/vanished-runs.md).
+- Corrected since: the README described a known issue without a row, and the changelog omitted the [vanished runs](bugs/vanished-runs.md).
+
+## Later changes
+
+A second model, which wrote none of these, read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `PartialCutTest` | Graded bounds per cut, from thousands of measured seeds. | Narrower than 300 s for all but 81 nodes. **Still looser for one seed** than the 25 s of 0.5.0, which that seed met by chance. |
+| `NodeLossTest.CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur` | The two largest ratios are below 2.2 and 3.2. | Every seed now has a bound. |
+| `WorkerTest.SearchesAsFastAsTheSameNumberOfNodes`, `CheapestResumptionTest.SearchWithoutACheckpointStartsAgainIfMostMembersAreLost` | [Freed from the first wide depth](bugs/test-first-wide-depth.md). | Their limits and seeds are unchanged. The old ones failed for as many seeds in 0.5.0. |

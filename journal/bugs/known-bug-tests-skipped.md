@@ -4,7 +4,7 @@
 
 | test | before | now |
 | --- | --- | --- |
-| `known_bug_*` | 19 of 23 were skipped after a pass, a timeout or a failed set-up. | A timeout or a failed set-up fails every test. Twelve more are `deterministic`, so a pass fails them. Seven depend on a race, and are skipped if the script reports that the promise held. |
+| `known_bug_*` | 19 of 23 were skipped after a pass, a timeout or a failed set-up. | A timeout or a failed set-up fails every test. Those that need no race are `deterministic`, so a pass fails them. The others are skipped if the script reports that the promise held. |
 | `faults_stop-during-stall` | It accepted any stop within 90 s, and one with any exit status. | It accepts only a stop of 15 to 29 s with status 0. |
 | `faults_combined`, `faults_resize_scale` | CI never ran them. | It runs both. The first has at least one resize, and fails without an analysis, a bounded search, a hardest start, matrices and a recovery. Its expected counts are the reference's. |
 

@@ -26,4 +26,6 @@ the old list. A revoked tab could fall back to a remembered token.
 
 A model that tried the fix found that rotation, which had lost them, and that a reload could switch a tab to the token that another tab had remembered. Each tab now keeps its own session.
 
+The test of Back then failed in CI: Firefox lost the page's last write in 6 of 32 runs. Without that write, only a reload now keeps the token; 0 of 32 runs kept it.
+
 **Tests.** `tests/page/sign_out_test.py`.

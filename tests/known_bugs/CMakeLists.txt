@@ -36,3 +36,4 @@ add_known_bug(strict_duplicate_column deterministic "duplicate_of=''" strict_dup
 add_known_bug(generate_starves timing "returncode=3" generate_starves.py)
 add_known_bug(analysis_time_after_handover timing "elapsed_seconds went"
               analysis_time_after_handover.py)
+add_known_bug(title_continues_pieces deterministic "has_title_row=True" title_continues_pieces.py)
