@@ -12,5 +12,5 @@
 | `small-parking` 2,000 times, command line, 3 nodes | 1.76 (1.77) | 1.98 (2.12) |
 | `untuned-sliding-4x8`, HTTP, 2 threads | 2.67 (2.85) | 2.97 (3.01) |
 
-Neither was profiled. The first has keyed submissions, whose [claims](claims.md) now hold the whole record. No search kernel has changed, yet the ratios range from 0.84 to 1.11
-without that case, so the second may be noise.
+Neither was profiled. The first has keyed submissions, whose [claims](claims.md) now hold the whole record. The other ratios range from 0.84 to 1.11,
+so the second may be noise.

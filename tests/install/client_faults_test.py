@@ -141,7 +141,7 @@ class MockCluster(contextlib.ExitStack):
         self.config.write_text("\n".join(new_lines) + "\n")
 
     def run_client(self, client, prefix=()):
-        """`client` is a command or a call, as in COMMANDS and CALLS. Returns its failure or None."""
+        """`client` is a command or a call. Returns its failure, or None."""
         if isinstance(client, str):
             script = f"import neroli; [*neroli.Client.from_config('cluster.toml').{client}]"
             command = [sys.executable, "-B", "-c", script]
