@@ -131,8 +131,14 @@ void DataDirectory::bind_directory() {
       write_file_durably(paths[index], expected_identity_, 0644);
     }
   }
-  if (!worker_directory_id_.empty() && read_worker_directory_id(path_) != worker_directory_id_)
+  if (worker_directory_id_.empty() || read_worker_directory_id(path_) == worker_directory_id_)
+    return;
+  try {
     write_file_durably(path_ / kWorkerDirectoryIdName, worker_directory_id_, 0644);
+  } catch (const StorageError&) {
+    // A worker must start on a full disk, to remove its files. Its address then identifies it.
+    worker_directory_id_.clear();
+  }
 }
 
 bool is_data_directory_entry(const std::filesystem::path& path) {

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 #include <tuple>
 
@@ -28,6 +30,23 @@ TEST(DataDirectoryTest, IsLockedWhileInUseAndBoundToItsNode) {
   EXPECT_THAT(open_directory(7, 2), ThrowsMessage<InputError>(HasSubstr("belongs to")));
   EXPECT_THAT(open_directory(8, 1), ThrowsMessage<InputError>(HasSubstr("belongs to")));
   EXPECT_NO_THROW(open_directory(7, 1)());
+}
+
+TEST(DataDirectoryTest, WorkerStartsWithoutADirectoryIdThatItCannotWrite) {
+  const TestDirectory directory;
+  const auto read_directory_id = [&] {
+    return DataDirectory(directory.get_path(), 7, std::nullopt).get_worker_directory_id();
+  };
+  ASSERT_NE(read_directory_id(), "");
+  std::filesystem::remove(directory.get_path() / "directory-id");  // As release 0.5.0 left it.
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit zero_limit{0, limit.rlim_max};
+  ::setrlimit(RLIMIT_FSIZE, &zero_limit);
+  EXPECT_NO_THROW(EXPECT_EQ(read_directory_id(), ""));
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_NE(read_directory_id(), "");
 }
 
 // A process on another NFS host holds no lock on the directory itself.
