@@ -116,6 +116,12 @@ class AccessTest(PageTest):
         self.browser.wait_for_text("#job-name", "Shared")
         self.assertEqual(self.get_figures()["Optimal moves"], "no goal")
 
+    def test_warning_about_a_result_is_shown(self):
+        [job_id] = self.submit_files(PARKING)
+        self.rewrite_replies(f"{job_id}$", r"}\s*$", ',"result_warning":"solve it again"}')
+        self.open_job(job_id)
+        self.browser.wait_for_text("#job-note", "Warning: solve it again.")
+
     def test_unknown_job_is_reported(self):
         self.browser.driver.get(f"{self.urls[0]}/#/jobs/unknown")
         self.browser.find_visible("#job-request-error")

@@ -48,7 +48,7 @@ function getStateNote(job) {
       : "The job was cancelled and has no result.",
     complete: job.solution_only && "Only the solution was requested.",
   };
-  const warning = job.progress?.capacity_warning;
+  const warning = job.result_warning ?? job.progress?.capacity_warning;
   return [notes[job.state], warning && `Warning: ${warning}.`].filter(Boolean).join(" ");
 }
 
