@@ -40,6 +40,14 @@ class PageTest(CommandTest):
         self.browser.click_element("#remember-token")
         self.enter_token(token)
 
+    def run_api_script(self, body, *arguments):
+        """Runs the body of an async function. In Firefox, it imports its own copies of modules."""
+        script = f"""return (async () => {{
+            const session = await import(`${{origin}}/common/session.js`);
+            if (session.getToken() === null) session.beginSession("{self.token}", false);
+            {body} }})()"""
+        return self.browser.run_script(script, *arguments)
+
     def solve_design(self, expected_state="complete"):
         self.browser.click_element("#submit-puzzle")
         self.browser.wait_for_text("#job-state", expected_state)

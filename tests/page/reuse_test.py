@@ -43,7 +43,7 @@ class ReuseTest(PageTest):
               const pair = [puzzle, await readPuzzle(formatPuzzle(puzzle))];
               return pair.map((version) => [version?.name, version?.canonical_form]);
             }));"""
-        pairs = self.browser.run_script(f"return (async () => {{ {script} }})()", texts)
+        pairs = self.run_api_script(script, texts)
         for text, (original, reopened) in zip(texts, pairs, strict=True):
             self.assertEqual(reopened, original, text)
 

@@ -88,9 +88,7 @@ class RulesTest(PageTest):
         for _ in range(24):
             text = json.dumps(generate_rule_puzzle(generator))
             path = self.write_file("rules.json", text)
-            histogram = self.browser.run_script(
-                f"return (async () => {{ {SEARCH_SCRIPT} }})()", text, depth_count
-            )
+            histogram = self.run_api_script(SEARCH_SCRIPT, text, depth_count)
             [result] = self.run_json("reference", path)
             self.assertEqual(histogram, result["depth_histogram"][:depth_count], text)
 
