@@ -31,7 +31,8 @@ LoopbackListener listen_on_loopback(std::uint16_t port) {
 }
 
 std::uint16_t find_free_port_range(std::size_t port_count) {
-  constexpr std::size_t kMinPort = 10000;
+  // Browsers and Node.js refuse the "bad ports" of the Fetch standard, whose highest is 10080.
+  constexpr std::size_t kMinPort = 10081;
   constexpr std::size_t kFirstEphemeralPort = 32768;
   constexpr int kMaxAttemptCount = 1000;
   std::random_device random;

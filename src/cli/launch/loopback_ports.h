@@ -16,7 +16,8 @@ struct LoopbackListener {
 LoopbackListener listen_on_loopback(std::uint16_t port);
 
 // Returns the first of `port_count` consecutive ports that are free now. The range is random, so
-// that clusters which are not running yet rarely collide, and below the ephemeral ports.
+// that clusters which are not running yet rarely collide. It lies above every port that browsers
+// block, and below the ephemeral ports.
 // Throws InputError if none is found. Precondition: port_count <= 2 * kMaxNodeCount.
 std::uint16_t find_free_port_range(std::size_t port_count);
 
