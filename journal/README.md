@@ -38,7 +38,7 @@ describes the current release.
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Search phases](search-phases.md) | How does one engine run several kinds of search? |
 | [Resumption](resumption.md) | Which layer repeats the frames of a failed connection? |
-| [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
+| [Transport](transport.md), [packets](packets.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
 | [Step life](step-life.md), [open steps](open-steps.md) | How do steps overlap, free their input and survive a failure? |

@@ -1,11 +1,11 @@
 #include "net/connection.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
 
 #include "base/errors.h"
+#include "net/socket_options.h"
 
 namespace neroli {
 namespace {
@@ -19,28 +19,6 @@ constexpr std::size_t kBatchSize = kMaxFramePayloadSize;
 constexpr std::size_t kReceiveBufferSize = kBatchSize + (std::size_t{16} << 10);
 // For name resolution and TCP. It is short, because the interval between SYN packets doubles.
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
-constexpr int kKeepAliveIdleSeconds = 12;
-constexpr int kKeepAliveIntervalSeconds = 1;
-constexpr int kUnacknowledgedTimeoutMilliseconds = 17'000;
-// TCP_RTO_MAX_MS, which Linux has since 6.15. It caps the exponential retransmission back-off, so
-// that a connection resumes within a second after a partition heals.
-constexpr int kTcpMaxRetransmissionTimeoutOption = 44;
-constexpr int kMaxRetransmissionTimeoutMilliseconds = 1000;
-
-// Only speed depends on these options, so their errors are ignored.
-void set_socket_option(TcpSocket& socket, int level, int name, int value) {
-  ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
-}
-
-void configure_socket(TcpSocket& socket) {
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kBatchSize);
-  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds);
-  set_socket_option(socket, IPPROTO_TCP, kTcpMaxRetransmissionTimeoutOption,
-                    kMaxRetransmissionTimeoutMilliseconds);
-  // Lets a node on this machine listen on the port that this socket got by chance.
-  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-}
 
 }  // namespace
 
@@ -83,7 +61,9 @@ void Connection::connect_endpoint(std::vector<ip::tcp::endpoint> endpoints) {
   endpoints.erase(endpoints.begin());
   socket_ = TcpSocket(context_.io_context);
   // If this fails, async_connect tries it again and reports the error.
-  if (error_code error; !socket_.open(endpoint.protocol(), error)) configure_socket(socket_);
+  if (error_code error; !socket_.open(endpoint.protocol(), error)) {
+    configure_peer_socket(socket_.native_handle(), kBatchSize);
+  }
   socket_.async_connect(endpoint, [self = shared_from_this(), endpoints](error_code error) {
     if (!error) {
       self->start_session(TlsRole::kClient);
@@ -99,7 +79,7 @@ void Connection::adopt_socket(TcpSocket socket) {
   socket_ = std::move(socket);
   error_code error;
   remote_address_ = socket_.remote_endpoint(error).address().to_string();
-  configure_socket(socket_);
+  configure_peer_socket(socket_.native_handle(), kBatchSize);
   start_session(TlsRole::kServer);
 }
 
@@ -125,9 +105,7 @@ void Connection::start_session(TlsRole role) {
 void Connection::confirm_handshake() {
   is_confirmed_ = true;
   handshake_timer_.cancel();
-  set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
-  set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
-  set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  enable_keep_alive(socket_.native_handle());
 }
 
 void Connection::wait_until_readable() {
@@ -142,6 +120,7 @@ void Connection::receive_bytes() {
   if (is_closed_) return;
   std::string& buffer = context_.receive_buffer;
   buffer.resize(kReceiveBufferSize);
+  delay_tcp_acknowledgements(socket_.native_handle());
   const ssize_t size = ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size > 0) {
     context_.counters.bytes_received += static_cast<std::size_t>(size);
@@ -196,6 +175,7 @@ void Connection::flush_queue() {
       return;
     }
   }
+  delay_tcp_acknowledgements(socket_.native_handle());
   // MSG_MORE holds back a partial last segment, which the next batch fills.
   const bool has_more = send_queue_.get_byte_count() > 0;
   const ssize_t size = ::send(socket_.native_handle(), ciphertext.data(), ciphertext.size(),

@@ -24,6 +24,8 @@ class Listener {
   // Passes each connection, with TCP_NODELAY set, to `on_connection`.
   void start_accepting(std::function<void(TcpSocket)> on_connection);
 
+  [[nodiscard]] int get_descriptor() { return acceptor_.native_handle(); }
+
  private:
   void accept_connection();
 

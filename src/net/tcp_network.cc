@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "net/connection.h"
+#include "net/socket_options.h"
 #include "runtime/roster.h"
 
 namespace neroli {
@@ -27,8 +28,9 @@ constexpr Duration kRosterStabilityDelay = std::chrono::milliseconds(500);
 // Unidentified inbound connections beyond one per node.
 constexpr std::size_t kSpareInboundCount = 64;
 // An acknowledgement travels with the next message to its peer. It is sent alone for this many
-// bytes, or after one to two intervals, which exceed the engine's max_acknowledgement_delay.
-constexpr std::size_t kMaxUnacknowledgedBytes = kMaxFramePayloadSize;
+// bytes, or after one to two intervals. They exceed the engine's max_frame_size and
+// max_acknowledgement_delay, so that the engine's own reply to a frame carries it.
+constexpr std::size_t kMaxUnacknowledgedBytes = std::size_t{1} << 20;
 constexpr Duration kAcknowledgementInterval = std::chrono::milliseconds(1500);
 // A machine that has left the roster can still dial, and repeat messages that have arrived.
 constexpr Duration kUnlistedPeerLifetime = std::chrono::minutes(1);
@@ -88,6 +90,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
         roster_(options_.configuration),
         neighbor_timer_(io_context),
         acknowledgement_timer_(io_context) {
+    enlarge_receive_window(listener_.get_descriptor());
     listener_.start_accepting([this](TcpSocket socket) { accept_socket(std::move(socket)); });
     connect_neighbors();
   }

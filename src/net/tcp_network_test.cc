@@ -70,6 +70,8 @@ class TestProxy {
       close_connection();
       sockets_.push_back(std::move(client));
       sockets_.emplace_back(io_context_).connect(target_);
+      // Nagle's algorithm would hold forwarded bytes back, and deliver them after close_connection.
+      for (Socket& socket : sockets_) socket.set_option(boost::asio::ip::tcp::no_delay(true));
     }
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
       std::string bytes(std::min(max_size, sockets_[index].available(error)), '\0');
@@ -89,6 +91,18 @@ class TestProxy {
   boost::asio::ip::tcp::acceptor acceptor_{io_context_, {target_.address(), 0}};
   std::vector<Socket> sockets_;
 };
+
+// Counts the sockets of this process whose SOL_SOCKET option `name` is at least `min_value`.
+int count_sockets(int name, int min_value) {
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int value = 0;
+    socklen_t size = sizeof(value);
+    ::getsockopt(std::stoi(entry.path().filename()), SOL_SOCKET, name, &value, &size);
+    if (value >= min_value) ++socket_count;
+  }
+  return socket_count;
+}
 
 class TcpNetworkTest : public ::testing::Test {
  protected:
@@ -330,14 +344,27 @@ TEST_F(TcpNetworkTest, ConnectionToANonNeighborHasKeepAliveAtBothEnds) {
   start_node(0);
   start_node(35);
   expect_delivery(0, 35);
-  int socket_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    int is_enabled = 0;
-    socklen_t size = sizeof(is_enabled);
-    ::getsockopt(std::stoi(entry.path().filename()), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, &size);
-    socket_count += is_enabled;
-  }
-  EXPECT_EQ(socket_count, 2);
+  EXPECT_EQ(count_sockets(SO_KEEPALIVE, /*min_value=*/1), 2);
+}
+
+TEST_F(TcpNetworkTest, NewConnectionHasALargeReceiveBufferAtBothEnds) {
+  start_node(0);
+  start_node(1);
+  expect_delivery(0, 1);
+  // The two listeners count too, as can a second connection after simultaneous dials.
+  EXPECT_GE(count_sockets(SO_RCVBUF, /*min_value=*/1 << 20), 4);
+}
+
+TEST_F(TcpNetworkTest, ReceiverDoesNotAcknowledgeOneLargeFrameAtOnce) {
+  const TestNode& sender = start_node(0);
+  const TestNode& receiver = start_node(1);
+  expect_delivery(0, 1);
+  expect_delivery(1, 0);
+  const std::uint64_t write_call_count = receiver.get_counters().write_call_count;
+  sender.send_message(1, std::string(600'000, 'x'), Channel::kSearchData);
+  ASSERT_TRUE(wait_until([&] { return receiver.messages.size() == 2; }));
+  nodes_.at(1).io_context.poll();
+  EXPECT_EQ(receiver.get_counters().write_call_count, write_call_count);
 }
 
 TEST_F(TcpNetworkTest, ConnectsToANonNeighborOnDemandByName) {
