@@ -37,8 +37,14 @@ class LongStepTest : public ::testing::TestWithParam<std::optional<std::uint64_t
   // Returns in the middle of a step that has lasted for 30 s.
   void enter_long_step() {
     slow_down_all_nodes(kLongStepFactor);
-    const std::size_t depth = get_depth();
+    std::size_t depth = get_depth();
     job_->simulator.run_for(30s);
+    // The first step can have had too few tasks left.
+    if (get_depth() != depth) {
+      depth = get_depth() + 1;
+      job_->wait_for_depth(0, depth - 1);
+      job_->simulator.run_for(30s);
+    }
     ASSERT_EQ(get_depth(), depth);
   }
 

@@ -89,8 +89,9 @@ TEST(NodeLossTest, RecoveryDoesNotConfirmACheckpointWithoutCopies) {
       << "the replay has started before the confirmed checkpoint";
 }
 
-// Returns positions_expanded over the number of positions.
-double wipe_pairs_of_neighbors(std::uint64_t seed) {
+// Returns positions_expanded over the number of positions. Of seven nodes, node i + 3 holds the
+// copies of node i.
+double wipe_pairs_of_holders(std::uint64_t seed) {
   RunningJob job(create_long_job_scenario(/*node_count=*/7, seed));
   std::size_t depth = kFaultDepth;
   for (const NodeId node_id : {1, 3, 5}) {
@@ -99,7 +100,7 @@ double wipe_pairs_of_neighbors(std::uint64_t seed) {
   }
   for (const NodeId node_id : {1, 3, 5, 2}) {
     job.wait_for_depth(0, depth += 10);
-    wipe_nodes(job, {node_id, node_id + 1});
+    wipe_nodes(job, {node_id, (node_id + 3) % 7});
   }
   const auto expanded_count = static_cast<double>(job.verify_result(0).positions_expanded);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0) << "seed=" << seed;
@@ -109,7 +110,7 @@ double wipe_pairs_of_neighbors(std::uint64_t seed) {
 // With two copies only, the ratio is 3.2.
 TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
   std::vector<double> ratios;
-  for (std::uint64_t seed = 1; seed <= 7; ++seed) ratios.push_back(wipe_pairs_of_neighbors(seed));
+  for (std::uint64_t seed = 1; seed <= 7; ++seed) ratios.push_back(wipe_pairs_of_holders(seed));
   std::ranges::sort(ratios);
   const double median_ratio = ratios[ratios.size() / 2];
   EXPECT_LT(median_ratio, 1.9);
@@ -120,7 +121,7 @@ TEST(NodeLossTest, CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(median_ratio, 1.3), "median_ratio");
 }
 
-// Adjacent nodes hold both copies of a part of the checkpoint, and the short disks keep no output
+// Nodes 1 and 5 hold both copies of a part of the checkpoint, and the short disks keep no output
 // entries from before it. A new start is then estimated to cost less than the replay.
 TEST(NodeLossTest, LossOfAMinorityWithAdjacentNodesDoesNotStartAgain) {
   std::uint64_t rollback_count = 0;

@@ -22,7 +22,7 @@ TEST(RecoveryTest, ResumesAfterTheLossOfAnExcludedNodesNeighbor) {
   job.simulator.run_for(500ms);
   job.simulator.start_node(3);
   job.simulator.run_for(2s);
-  job.simulator.crash_node(4);
+  job.simulator.crash_node(7);  // It holds the copies of node 3.
   job.verify_result(0);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }

@@ -90,9 +90,10 @@ TEST(ReplayTest, FullDisksCostOnlyTheWorkOfTheirNodes) {
 
 TEST(ReplayTest, CheckpointIsCopiedPastFullDisks) {
   RunningJob job(create_long_job_scenario(5, 1));
-  for (const NodeId node_id : {1, 2}) job.simulator.get_disk(node_id).set_capacity(0);
+  // Node 3 is the first receiver of node 1.
+  for (const NodeId node_id : {1, 3}) job.simulator.get_disk(node_id).set_capacity(0);
   job.wait_for_depth(0, kLateDepth);
-  for (const NodeId node_id : {1, 2}) job.simulator.crash_node(node_id);
+  for (const NodeId node_id : {1, 3}) job.simulator.crash_node(node_id);
   EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.15);
   EXPECT_GT(job.count_probes("engine.copy_refused"), 0);
 }

@@ -65,6 +65,17 @@ SearchTuning draw_tuning(Random& random) {
   return tuning;
 }
 
+// The thresholds that only searches of billions of positions, or on dozens of machines, reach.
+void draw_large_search_tuning(Random& random, SearchTuning& tuning) {
+  tuning.machine_failure_interval = draw_log_uniform(random, 1s, 1h);
+  tuning.significant_share_divisor = draw_log_uniform(random, 1, 40);
+  tuning.large_entry_bytes = draw_log_uniform(random, 16, 4096);
+  tuning.min_deferred_copy_bytes = draw_log_uniform(random, 16, 4096);
+  tuning.max_old_output_bytes = draw_log_uniform(random, 16, 65'536);
+  tuning.max_spare_snapshot_bytes = draw_log_uniform(random, 16, 4096);
+  tuning.large_checkpoint_part_bytes = draw_log_uniform(random, 1, 4096);
+}
+
 // Minorities lose their records in turn, while other faults hide the nodes that still have them.
 void draw_minority_rotation(Random& random, Scenario& scenario) {
   using enum FaultKind;
@@ -157,6 +168,8 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
     scenario.has_bounded_searches = true;
     draw_bounded_tuning(bounded_random, scenario.tuning);
   }
+  if (Random scale_random(seed << 32); scale_random.draw_boolean(0.5))
+    draw_large_search_tuning(scale_random, scenario.tuning);
   scenario.tuning.interruption_delay = seed % 11 < 8 ? 100us * (1 << seed % 11) : 2s;
   scenario.deletes_jobs = seed % 7 == 6;
   scenario.has_owners = seed % 5 == 3;

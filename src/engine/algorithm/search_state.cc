@@ -397,8 +397,9 @@ void request_checkpoint(wire::SearchState& state) {
   if (state.action() == wire::ROUND_ACTION_CONVERT) return;
   state.set_saves_snapshot(true);
   state.set_pending_checkpoint_step(state.step());
+  state.set_checkpoint_microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
   if (state.copies_to_nodes())
-    state.set_node_checkpoint_microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
+    state.set_node_checkpoint_microseconds(state.checkpoint_microseconds());
 }
 
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {

@@ -150,7 +150,7 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   if (newest.node_checkpoint_step() <= state.step())
     state.set_node_checkpoint_step(
         std::max(state.node_checkpoint_step(), newest.node_checkpoint_step()));
-  bool is_due = input.draining_node_count > 0;
+  bool is_due = is_significant_share(input.draining_node_count, state.width(), node.tuning);
   if (!plan.is_handover) {
     // Its parts can all lack their copies, so it must not replace the confirmed one yet.
     if (replay.has_confirmed_checkpoint && replay.checkpoint_step > state.checkpoint_step()) {
@@ -161,6 +161,10 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
     if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
     // A node that knows of a later checkpoint has declined the copies of this one.
     is_due = replay.checkpoint_step != state.step() || newest.checkpoint_step() > state.step();
+    // After the first failure in a wide search, the SnapshotSchedule weighs the cost.
+    is_due &= is_significant_share(1, state.width(), node.tuning) || replay.checkpoint_step == 0 ||
+              newest.checkpoint_step() > replay.checkpoint_step ||
+              get_sum(state.counters(), kRecoveryCounter) > 1;
   }
   if (!is_due || node.node_count == 1 || !is_checkpoint_useful(state, node.tuning)) return;
   // The resumed input of matrices can have seeds, so its snapshot would be whole: over twice the
@@ -169,7 +173,7 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
                         state.step() >= state.frequent_checkpoint_end() &&
                         get_frontier_size(state) >= node.tuning.large_step_key_count;
   if (!can_wait) return request_checkpoint(state);
-  if (!is_checkpoint_after_replay_repaid(state)) return;
+  if (!is_checkpoint_after_replay_repaid(state, node.tuning)) return;
   record_probe("engine.postpone_checkpoint");
   state.set_postponed_checkpoint_step(state.step() + 1);
 }

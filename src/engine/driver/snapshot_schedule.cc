@@ -25,10 +25,12 @@ Seconds estimate_failure_interval(Duration search_time, std::uint64_t failure_co
   return 2 * Seconds(search_time) / static_cast<double>(failure_count + 1);
 }
 
-// Returns the time for the copy of one member's snapshot, or 0 if no copy has been timed.
-Seconds estimate_copy_time(const wire::SearchState& state, std::uint64_t byte_count) {
+// Returns the time for the copy of one member's snapshot.
+Seconds estimate_copy_time(const wire::SearchState& state, std::uint64_t byte_count,
+                           const SearchTuning& tuning) {
+  constexpr std::uint64_t kPassCount = 3;  // Encoding, sending and receiving.
   const auto timed_bytes = static_cast<double>(get_sum(state.counters(), kTimedCopyByteCounter));
-  if (timed_bytes == 0) return {};
+  if (timed_bytes == 0) return std::chrono::nanoseconds(kPassCount * tuning.byte_cost * byte_count);
   const Seconds timed_duration =
       std::chrono::microseconds(get_sum(state.counters(), kCopyMicrosecondCounter));
   return timed_duration * (static_cast<double>(byte_count) / timed_bytes);
@@ -60,15 +62,17 @@ bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tu
          state.progress() >= kMinDepthCount * tuning.positions_per_thread;
 }
 
-bool is_checkpoint_after_replay_repaid(const wire::SearchState& state) {
-  // A smaller copy takes a few seconds at most, and the time of earlier ones is mostly noise.
-  constexpr std::uint64_t kMinLargePartBytes = std::uint64_t{256} << 20;
+bool is_significant_share(std::size_t member_count, std::size_t width, const SearchTuning& tuning) {
+  return member_count > 0 && member_count * tuning.significant_share_divisor >= width;
+}
+
+bool is_checkpoint_after_replay_repaid(const wire::SearchState& state, const SearchTuning& tuning) {
   const std::uint64_t part_bytes = (get_digest(state.expected_digests(), kPreviousRole).count +
                                     get_digest(state.expected_digests(), kOlderRole).count) *
                                    kRecordBytesPerKey / std::max(state.width(), 1U);
-  if (part_bytes < kMinLargePartBytes || state.checkpoint_step() == 0) return true;
+  if (part_bytes < tuning.large_checkpoint_part_bytes || state.checkpoint_step() == 0) return true;
   const Duration search_time = get_search_time(state);
-  const Seconds cost = compute_copy_cost(estimate_copy_time(state, part_bytes), state);
+  const Seconds cost = compute_copy_cost(estimate_copy_time(state, part_bytes, tuning), state);
   return search_time >=
          compute_young_interval(
              cost / estimate_replay_share(state),
@@ -144,31 +148,54 @@ bool SnapshotSchedule::needs_third_copy(const wire::SearchState& state) const {
   constexpr std::size_t kMinNodeCount = 5;
   constexpr double kMaxRepairsPerFailure = 10;
   const std::uint64_t failure_count = count_node_failures(state);
-  const Seconds repair_time = tuning_.silence_timeout + estimate_copy_time(state, snapshot_bytes_);
+  const Seconds repair_time =
+      tuning_.silence_timeout + estimate_copy_time(state, snapshot_bytes_, tuning_);
   return environment_.get_node_count() >= kMinNodeCount && failure_count > 2 &&
          get_search_time(state) <
              kMaxRepairsPerFailure * static_cast<double>(failure_count) * repair_time;
 }
 
-// Without failures, the intervals grow with the search, so the number of checkpoints is logarithmic
-// in its length. See journal/checkpoint-bytes.md.
+bool SnapshotSchedule::must_expect_failure(const wire::SearchState& state,
+                                           double unsaved_share) const {
+  // Workers vanish together, and only copies on the nodes outlast them.
+  const std::size_t lost_count =
+      worker_count_ > 0 && is_node_checkpoint_due(state) ? worker_count_ : 1;
+  return get_sum(state.counters(), kRecoveryCounter) > 0 ||
+         unsaved_share * static_cast<double>(lost_count * tuning_.significant_share_divisor) >=
+             state.width();
+}
+
+// See journal/checkpoint-bytes.md and journal/logging-and-leaving.md.
 bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   if (!is_checkpoint_useful(state, tuning_)) return false;
   // The replay of a conversion takes as long as that of dozens of steps.
   if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
   const TimePoint now = environment_.clock->get_time();
   const Duration search_time = std::max(now - start_time_, get_search_time(state));
-  const Seconds unsaved_time = now - checkpoint_time_;
+  const Seconds unsaved_time =
+      std::max(now - checkpoint_time_,
+               get_search_time(state) - std::chrono::microseconds(state.checkpoint_microseconds()));
   const std::uint64_t recovery_count =
       worker_count_ == 0 ? count_node_failures(state) : get_sum(state.counters(), kRecoveryCounter);
   const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
-  const Seconds cost = compute_copy_cost(estimate_copy_time(state, snapshot_bytes_), state);
+  // The slowest member's copy also delays a round.
+  const Seconds cost =
+      compute_copy_cost(estimate_copy_time(state, snapshot_bytes_, tuning_), state) +
+      std::chrono::nanoseconds(tuning_.slot_cost * state.width());
   const double replay_share = estimate_replay_share(state);
-  const Seconds break_even_interval = compute_young_interval(cost / replay_share, failure_time);
   const Seconds min_interval = tuning_.min_checkpoint_interval;
-  // This also replaces a pending checkpoint that cannot be copied. Few nodes need longer for the
-  // parts of many workers.
   const bool is_pending = state.pending_checkpoint_step() != 0;
+  if (!is_pending && state.checkpoint_step() > 0) {
+    const Seconds ordinary_interval = compute_young_interval(
+        cost / replay_share, tuning_.machine_failure_interval / std::max(state.width(), 1U));
+    if (unsaved_time >= std::max(min_interval, ordinary_interval)) return true;
+    if (!must_expect_failure(state, unsaved_time / search_time)) return false;
+  }
+
+  // The intervals grow with the search, so the number of these checkpoints is logarithmic in its
+  // length. They also replace a pending one that cannot be copied. Few nodes need longer for the
+  // parts of many workers.
+  const Seconds break_even_interval = compute_young_interval(cost / replay_share, failure_time);
   const int divisor = is_pending && worker_count_ > environment_.get_node_count() ? 2 : 5;
   if (unsaved_time >= std::max<Seconds>({min_interval, search_time / divisor, break_even_interval}))
     return true;
@@ -194,27 +221,37 @@ bool SnapshotSchedule::is_gap_checkpoint_due(const wire::SearchState& state) con
           2 * snapshot_bytes_ < checkpoint_bytes_);
 }
 
-void SnapshotSchedule::add_directives(const wire::SearchState& state,
-                                      wire::RoundSummary& directives) const {
+bool SnapshotSchedule::is_snapshot_due(const wire::SearchState& state) const {
   // A search that spills waits for the disk. Any other loses one of its threads to the compression.
   constexpr int kMaxIntervalsPerWriteTime = 30;
   const int thread_count = has_spilled_ ? 1 : std::max(static_cast<int>(state.thread_count()), 1);
   const int intervals_per_write_time = std::max(kMaxIntervalsPerWriteTime / thread_count, 4);
   const Duration interval =
       state.members_size() == 1 ? tuning_.solo_snapshot_interval : tuning_.snapshot_interval;
-  const bool is_snapshot_due = environment_.clock->get_time() - snapshot_time_ >=
-                               std::max(interval, write_time_ * intervals_per_write_time);
-  directives.set_requests_snapshot(is_snapshot_due);
+  // While the depths grow, the last write says little about the next. The compression takes about
+  // 4 ns per byte of a step's output, and may take 1% of a distributed search's threads.
+  constexpr std::chrono::nanoseconds kIntervalPerByte(400);
+  const std::uint64_t compressed_bytes =
+      state.table_load() > 0 && state.width() > 1 && !has_full_log_ ? snapshot_bytes_ : 0;
+  return environment_.clock->get_time() - snapshot_time_ >=
+         std::max<Seconds>({interval, write_time_ * intervals_per_write_time,
+                            kIntervalPerByte * compressed_bytes / thread_count});
+}
+
+void SnapshotSchedule::add_directives(const wire::SearchState& state,
+                                      wire::RoundSummary& directives) const {
+  directives.set_requests_snapshot(is_snapshot_due(state));
   // No other member logs the output of a search with a width of 1.
-  const bool needs_copy = is_snapshot_due && (has_full_log_ || state.width() <= 1) &&
+  const bool needs_copy = directives.requests_snapshot() && (has_full_log_ || state.width() <= 1) &&
                           state.pending_checkpoint_step() == 0;
   // A checkpoint that the disks refuse would stay in memory. A sole member's copy goes elsewhere.
   const bool has_space =
       state.width() <= 1 ||
       has_space_for_snapshot(free_disk_bytes_, snapshot_bytes_, state.table_load() > 0);
   directives.set_requests_checkpoint(
-      environment_.roster->get_size() > 1 && has_space &&
-      (needs_copy || is_gap_checkpoint_due(state) || is_checkpoint_due(state)));
+      directives.requests_checkpoint() ||
+      (environment_.roster->get_size() > 1 && has_space &&
+       (needs_copy || is_gap_checkpoint_due(state) || is_checkpoint_due(state))));
   directives.set_keeps_third_copy(needs_third_copy(state));
   // Nodes that are too slow for the copies must not keep every checkpoint from being confirmed.
   const bool replaces_pending =

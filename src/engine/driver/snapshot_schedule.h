@@ -12,7 +12,11 @@ bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tu
 
 // Returns false if a checkpoint of matrices after a replay would be large, and would cost more time
 // than it is expected to save. The older checkpoint and the logs then protect the search.
-bool is_checkpoint_after_replay_repaid(const wire::SearchState& state);
+bool is_checkpoint_after_replay_repaid(const wire::SearchState& state, const SearchTuning& tuning);
+
+// Returns true if the work of `member_count` of `width` members is worth a checkpoint, so that no
+// later failure replays it.
+bool is_significant_share(std::size_t member_count, std::size_t width, const SearchTuning& tuning);
 
 // Decides when the members of one attempt write snapshots, which bound the work that a power loss
 // of all nodes repeats, and which of them are checkpoints, which bound it for losses of nodes.
@@ -32,6 +36,11 @@ class SnapshotSchedule {
   [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
   [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool needs_third_copy(const wire::SearchState& state) const;
+  [[nodiscard]] bool is_snapshot_due(const wire::SearchState& state) const;
+  // Returns true if a failure within the search's duration is likely, or would repeat a significant
+  // share of its work.
+  [[nodiscard]] bool must_expect_failure(const wire::SearchState& state,
+                                         double unsaved_share) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool is_gap_checkpoint_due(const wire::SearchState& state) const;
 

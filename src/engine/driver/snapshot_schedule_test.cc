@@ -26,12 +26,13 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     std::uint32_t width = 8;
     std::uint32_t thread_count = 1;
     std::uint64_t recovery_count = 0;
-    std::uint64_t copy_milliseconds = 0;  // Of one member's snapshot; 0 if it has not been timed.
+    std::uint64_t copy_milliseconds = 1;  // Of one member's snapshot; 0 if it has not been timed.
     std::uint64_t free_snapshot_count = 100;
     std::uint32_t worker_count = 0;  // A part of `width`.
     std::uint64_t mass_loss_count = 0;
     double growth = 1;  // Of a snapshot, per step.
     int step_seconds = 1;
+    std::uint64_t table_load = 0;
   };
 
   // Runs 30 steps. Each checkpoint is confirmed at once.
@@ -55,6 +56,7 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     }
     state.set_width(search.width);
     state.set_thread_count(search.thread_count);
+    state.set_table_load(search.table_load);
     state.set_progress(1'000'000'000);
     SumList& counters = *state.mutable_counters();
     add_sum(counters, kRecoveryCounter, search.recovery_count);
@@ -63,6 +65,7 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     add_sum(counters, kTimedCopyByteCounter, search.copy_milliseconds > 0 ? kSnapshotBytes : 0);
     std::vector<int> seconds;
     node_checkpoint_seconds_.clear();
+    snapshot_seconds_.clear();
     for (int step = 1; step <= 30; ++step) {
       time_ += std::chrono::seconds(search.step_seconds);
       add_sum(counters, kElapsedMicrosecondCounter, search.step_seconds * 1'000'000ULL);
@@ -71,6 +74,13 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
       schedule.add_round(state, summary);
       wire::RoundSummary directives;
       schedule.add_directives(state, directives);
+      if (directives.requests_snapshot()) {
+        snapshot_seconds_.push_back(step * search.step_seconds);
+        state.set_saves_snapshot(true);
+        state.set_step(step);
+        schedule.add_round(state, summary);
+        state.clear_saves_snapshot();
+      }
       if (!directives.requests_checkpoint()) continue;
       seconds.push_back(step * search.step_seconds);
       if (directives.copies_to_nodes()) node_checkpoint_seconds_.push_back(seconds.back());
@@ -90,8 +100,14 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     return node_checkpoint_seconds_;
   }
 
+  std::vector<int> list_snapshot_seconds(const Search& search) {
+    list_checkpoint_seconds(search);
+    return snapshot_seconds_;
+  }
+
  private:
   TimePoint time_;
+  std::vector<int> snapshot_seconds_;
   std::vector<int> node_checkpoint_seconds_;
 };
 
@@ -120,7 +136,7 @@ TEST(CheckpointAfterReplayTest, IsOmittedOnlyIfItIsLargeAndSlowAndHasAPredecesso
     add_sum(counters, kElapsedMicrosecondCounter, 100'000'000);
     add_sum(counters, kTimedCopyByteCounter, part_bytes);
     add_sum(counters, kCopyMicrosecondCounter, copy_seconds * 1'000'000);
-    return is_checkpoint_after_replay_repaid(state);
+    return is_checkpoint_after_replay_repaid(state, {});
   };
   EXPECT_FALSE(is_repaid(3'000'000'000, 40, 30));
   EXPECT_TRUE(is_repaid(100'000'000, 40, 30));
@@ -130,6 +146,32 @@ TEST(CheckpointAfterReplayTest, IsOmittedOnlyIfItIsLargeAndSlowAndHasAPredecesso
 
 TEST_F(SnapshotScheduleTest, WideSearchMakesFewerCheckpoints) {
   EXPECT_THAT(list_checkpoint_seconds({.width = 64, .copy_milliseconds = 500}), ElementsAre(12));
+}
+
+TEST_F(SnapshotScheduleTest, ShortSearchOnHundredsOfMachinesMakesOnlyItsFirstCheckpoint) {
+  EXPECT_THAT(list_checkpoint_seconds({.width = 500}), ElementsAre(4));
+}
+
+TEST_F(SnapshotScheduleTest, LongSearchOnHundredsOfMachinesMakesCheckpointsAtEqualIntervals) {
+  EXPECT_THAT(
+      list_checkpoint_seconds({.width = 500, .copy_milliseconds = 5000, .step_seconds = 40}),
+      ElementsAre(160, 480, 800, 1120));
+}
+
+TEST_F(SnapshotScheduleTest, WideSearchExpectsAFurtherFailureAfterItsFirst) {
+  EXPECT_THAT(list_checkpoint_seconds({.width = 500, .recovery_count = 1}),
+              testing::SizeIs(testing::Gt(4)));
+}
+
+TEST_F(SnapshotScheduleTest, UntimedCopiesAreNotFree) {
+  EXPECT_THAT(list_checkpoint_seconds({.copy_milliseconds = 0}), ElementsAre(25));
+}
+
+TEST_F(SnapshotScheduleTest, CompressionOfSnapshotsTakesOnePercentOfTheThreads) {
+  Search search{.width = 500, .step_seconds = 4};
+  EXPECT_THAT(list_snapshot_seconds(search), testing::SizeIs(13));
+  search.table_load = 1;
+  EXPECT_THAT(list_snapshot_seconds(search), ElementsAre(44, 96));
 }
 
 TEST_F(SnapshotScheduleTest, RecoveryMakesCheckpointsMoreFrequent) {
@@ -159,9 +201,9 @@ TEST_F(SnapshotScheduleTest, ManyWorkersCopyToTheNodesOnlyInALongSearchOrAfterTh
   Search search{.width = 63, .worker_count = 60};
   EXPECT_THAT(list_node_checkpoint_seconds(search), testing::IsEmpty());
   search.step_seconds = 20;
-  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(300, 600));
+  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(320));
   search.mass_loss_count = 1;
-  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(40, 100, 180, 300, 480));
+  EXPECT_THAT(list_node_checkpoint_seconds(search), ElementsAre(40, 100, 200, 320, 440));
 }
 
 TEST_F(SnapshotScheduleTest, CopiesStayOnTheWorkersIfTheNodesCannotHoldThem) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "runtime/roster.h"
 
@@ -43,6 +44,23 @@ TEST(CopyPlacementTest, SpreadsAllCopiesEvenlyOverTheNodes) {
 TEST(CopyPlacementTest, OtherwiseEachMachineReceivesOneCopy) {
   EXPECT_THAT(count_first_receivers(9, false),
               testing::AllOf(testing::SizeIs(12), testing::Each(Pair(testing::_, 1))));
+}
+
+TEST(CopyPlacementTest, ReceiverIsAGridNeighborWithADistantId) {
+  for (const NodeId node_count : {5, 9, 32, 33, 64, 499, 600}) {
+    Environment environment;
+    environment.configuration = create_initial_configuration(node_count);
+    environment.roster = std::make_shared<Roster>(environment.configuration);
+    std::set<NodeId> receivers;
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+      SCOPED_TRACE(testing::Message() << "node_id=" << node_id << " node_count=" << node_count);
+      environment.node_id = node_id;
+      const NodeId receiver = list_copy_receivers(environment, /*prefers_nodes=*/true).front();
+      EXPECT_THAT(environment.roster->list_neighbors(node_id), testing::Contains(receiver));
+      EXPECT_GE(std::max(node_id, receiver) - std::min(node_id, receiver), node_count / 3);
+      EXPECT_TRUE(receivers.insert(receiver).second) << "receiver=" << receiver;
+    }
+  }
 }
 
 }  // namespace

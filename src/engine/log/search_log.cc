@@ -14,16 +14,7 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxWriteBatchSize = std::size_t{1} << 20;
-// Smaller entries are deferred, and freed on the event thread.
-constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
 constexpr int kSyncsPerSnapshotInterval = 4;
-// The copy of a smaller checkpoint does not wait for its write, or behind the sync that follows.
-constexpr std::uint64_t kMinDeferredCopyBytes = std::uint64_t{64} << 20;
-// The output entries before the checkpoint help only if both copies of a part of it are lost, and
-// only as a whole.
-constexpr std::uint64_t kMaxOldOutputBytes = std::uint64_t{512} << 20;
-// A larger routine snapshot does not stay beside two checkpoints and their copies.
-constexpr std::uint64_t kMaxSpareSnapshotBytes = std::uint64_t{128} << 20;
 
 std::uint64_t estimate_index_bytes(const LogEntry& entry) {
   return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
@@ -135,8 +126,8 @@ void SearchLog::remove_deferred_entries() {
 }
 
 void SearchLog::release_entries(EntryList entries) {
-  std::erase_if(entries, [](const EntryPointer& entry) {
-    return count_content_bytes(entry->content) < kLargeEntryBytes;
+  std::erase_if(entries, [this](const EntryPointer& entry) {
+    return count_content_bytes(entry->content) < node_.tuning.large_entry_bytes;
   });
   if (!entries.empty()) release_in_background(environment_, std::move(entries));
 }
@@ -154,13 +145,16 @@ void SearchLog::save_entry(LogEntry entry, bool may_defer) {
   }
   const wire::SearchState& state = entry.header.state();
   if (entry.header.is_checkpoint() && state.width() > 1 && state.checkpoint_step() > 0) {
-    remove_entries([](const LogEntry& other) {
-      return is_snapshot(other) && !other.header.is_checkpoint() &&
-             count_content_bytes(other.content) > kMaxSpareSnapshotBytes;
+    remove_entries([this](const LogEntry& other) {
+      const bool is_spare =
+          is_snapshot(other) && !other.header.is_checkpoint() &&
+          count_content_bytes(other.content) > node_.tuning.max_spare_snapshot_bytes;
+      if (is_spare) record_probe("engine.remove_spare_snapshot");
+      return is_spare;
     });
   }
-  may_defer &=
-      !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;
+  may_defer &= !node_.run_store->is_over_limit() &&
+               count_content_bytes(entry.content) < node_.tuning.large_entry_bytes;
   const EntryKey key = get_entry_key(entry.header);
   add_entry(std::move(entry));
   deferred_entries_.push_back(entries_.at(key));
@@ -196,8 +190,11 @@ void SearchLog::write_entry(const EntryPointer& entry, const std::function<void(
         finish_save(key, written);
         completion();
       };
-  if (entry->header.is_checkpoint() && count_content_bytes(entry->content) >= kMinDeferredCopyBytes)
+  if (entry->header.is_checkpoint() &&
+      count_content_bytes(entry->content) >= node_.tuning.min_deferred_copy_bytes) {
+    record_probe("engine.defer_copy");
     unencoded_keys_.insert(key);
+  }
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())
       ->finish_entry(
@@ -232,7 +229,8 @@ void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written
 std::shared_ptr<EntryWriter> SearchLog::begin_output() {
   if (release_progress_) return nullptr;
   // A seed needs the step before its own, which must not keep all earlier ones on the disk.
-  if (!output_file_ || output_file_bytes_ > std::max(output_bytes_ / 8, 4 * kLargeEntryBytes)) {
+  if (!output_file_ ||
+      output_file_bytes_ > std::max(output_bytes_ / 8, 4 * node_.tuning.large_entry_bytes)) {
     output_file_ = create_file();
     output_file_bytes_ = 0;
   }
@@ -316,6 +314,16 @@ void SearchLog::sync_files(std::function<void()> completion) {
       std::move(completion));
 }
 
+bool SearchLog::has_large_old_outputs() const {
+  std::uint64_t byte_count = 0;
+  const auto end = entries_.lower_bound({state_.checkpoint_step(), 0, 0, 0});
+  for (auto entry = entries_.begin(); entry != end; ++entry)
+    byte_count += is_output(*entry->second) ? count_content_bytes(entry->second->content) : 0;
+  if (byte_count <= node_.tuning.max_old_output_bytes) return false;
+  record_probe("engine.remove_old_outputs");
+  return true;
+}
+
 // The output entries may take half of the space that is otherwise free. Spilled runs come first.
 void SearchLog::maintain_files() {
   maintenance_time_ = TimePoint::max();
@@ -330,7 +338,7 @@ void SearchLog::maintain_files() {
                             node_.tuning.snapshot_interval / kSyncsPerSnapshotInterval;
         free_bytes_ = std::min(*free_bytes, kMaxFreeBytes);
         is_full_ = output_bytes_ > free_bytes_;
-        if (is_full_ || output_bytes_ > kMaxOldOutputBytes) {
+        if (is_full_ || has_large_old_outputs()) {
           keeps_old_outputs_ = false;
           remove_obsolete_entries();
         }
@@ -438,6 +446,7 @@ bool SearchLog::is_protected(const wire::EntryHeader& header) const {
     if (checkpoint_step == 0) return false;
     if (header.kind() == wire::ENTRY_KIND_TRACE)
       return header.step() >= state_.first_trace_step() &&
+             (header.step() < checkpoint_step || !defers_trace_copies_) &&
              (!solution_step_ || checkpoint_step < *solution_step_);
     return header.is_checkpoint() && header.step() == checkpoint_step;
   };
@@ -463,11 +472,14 @@ EntryPointer SearchLog::find_protected_entry(const EntryKey& key) const {
   return entry != entries_.end() && is_protected(entry->second->header) ? entry->second : nullptr;
 }
 
-void SearchLog::update_checkpoints(const wire::SearchState& state) {
+void SearchLog::update_checkpoints(const wire::SearchState& state, bool is_member) {
   // The entries before a checkpoint can then be removed as whole files.
   if (state.pending_checkpoint_step() == state.step()) output_file_ = nullptr;
   const bool has_new_checkpoints = read_state(state);
-  if (std::exchange(has_new_snapshot_, false) || has_new_checkpoints) apply_checkpoints();
+  const bool defers_copies = is_member && state.width() > node_.tuning.significant_share_divisor;
+  const bool ends_deferral = std::exchange(defers_trace_copies_, defers_copies) && !defers_copies;
+  if (std::exchange(has_new_snapshot_, false) || has_new_checkpoints || ends_deferral)
+    apply_checkpoints();
 }
 
 void SearchLog::apply_checkpoints() {

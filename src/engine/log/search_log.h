@@ -62,12 +62,13 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void abandon_copy();
 
   // Takes the history and the checkpoints from `state`, and removes the entries that they and newer
-  // snapshots replace.
-  void update_checkpoints(const wire::SearchState& state);
+  // snapshots replace. `is_member` is false if the node has no part in the round of `state`.
+  void update_checkpoints(const wire::SearchState& state, bool is_member = true);
 
   // An entry is protected while it must exist on two nodes: a snapshot of the confirmed or the
-  // pending checkpoint, or a trace entry that a search from either would need. `handler` receives
-  // each entry that becomes protected, possibly more than once.
+  // pending checkpoint, or a trace entry that a search from either would need. A member of a wide
+  // search omits the later trace entries, which a replay restores and the next checkpoint rarely
+  // needs. `handler` receives each entry that becomes protected, possibly more than once.
   void set_protection_handler(std::function<void(const wire::EntryHeader&)> handler) {
     handle_protected_entry_ = std::move(handler);
   }
@@ -143,6 +144,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void finish_save(const EntryKey& key, std::optional<LogEntry> written);
   void sync_files(std::function<void()> completion);
   void notify_output_waiters();
+  [[nodiscard]] bool has_large_old_outputs() const;
   void maintain_files();
   void remove_entries(const std::function<bool(const LogEntry&)>& predicate);
   void remove_unused_files();
@@ -177,6 +179,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::optional<std::uint64_t> solution_step_;     // The first known state with a solution.
   std::function<void(const wire::EntryHeader&)> handle_protected_entry_;
   TimePoint maintenance_time_;  // When it is next due.
+  bool defers_trace_copies_ = false;
   bool is_saving_snapshot_ = false;
   bool has_new_snapshot_ = false;
   bool is_full_ = false;

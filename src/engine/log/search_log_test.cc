@@ -39,6 +39,32 @@ TEST(SearchLogTest, ListsOnlyTheTraceEntriesOfOneHistory) {
   EXPECT_EQ(entries[0]->header.history_id(), 2);
 }
 
+TEST(SearchLogTest, MemberOfAWideSearchProtectsOnlyTheTraceEntriesBeforeItsCheckpoints) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  const NodeResources node;
+  const auto log = std::make_shared<SearchLog>(simulator.get_environment(0), node,
+                                               std::string(64, 'a'), nullptr);
+  using Steps = std::set<std::uint64_t>;
+  Steps protected_steps;
+  log->set_protection_handler(
+      [&](const wire::EntryHeader& header) { protected_steps.insert(header.step()); });
+  wire::SearchState state;
+  state.add_step_spans();
+  for (const std::uint64_t step : {8, 16, 24}) {
+    state.set_step(step);
+    log->adopt_entry({create_entry_header(wire::ENTRY_KIND_TRACE, state, 0, 0, IntervalSet(1))});
+  }
+  state.set_width(500);
+  state.set_checkpoint_step(10);
+  log->update_checkpoints(state);
+  EXPECT_EQ(protected_steps, Steps{8});
+  state.set_pending_checkpoint_step(20);
+  log->update_checkpoints(state);
+  EXPECT_EQ(protected_steps, (Steps{8, 16}));
+  log->update_checkpoints(state, /*is_member=*/false);
+  EXPECT_EQ(protected_steps, (Steps{8, 16, 24}));
+}
+
 TEST(SearchLogTest, ShortDiskRemovesTheEntriesOfAnAbandonedHistory) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   const NodeResources node;
@@ -127,7 +153,8 @@ TEST(SearchLogTest, SnapshotFreesItsRunsAsTheyAreWrittenAndStaysReadable) {
 
 TEST(SearchLogTest, LargeLogKeepsOnlyTheOutputEntriesThatTheSeedOfItsCheckpointNeeds) {
   constexpr std::uint64_t kCheckpointStep = 4;
-  const auto find_first_output_step = [&](std::uint32_t bytes_per_step) {
+  const auto find_first_output_step = [&](std::uint32_t bytes_per_step,
+                                          std::uint32_t later_bytes = 0) {
     simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
     Environment& environment = simulator.get_environment(0);
     const NodeResources node;
@@ -137,6 +164,7 @@ TEST(SearchLogTest, LargeLogKeepsOnlyTheOutputEntriesThatTheSeedOfItsCheckpointN
     LogEntry entry{{}, {.file = file, .blocks = {{.size = bytes_per_step}}}};
     for (std::uint64_t step = 0; step <= kCheckpointStep; ++step) {
       entry.header.set_step(step);
+      if (step == kCheckpointStep) entry.content.blocks[0].size += later_bytes;
       log->adopt_entry(entry);
     }
     entry.header.set_kind(wire::ENTRY_KIND_SNAPSHOT);
@@ -158,6 +186,7 @@ TEST(SearchLogTest, LargeLogKeepsOnlyTheOutputEntriesThatTheSeedOfItsCheckpointN
   };
   EXPECT_EQ(find_first_output_step(100 << 20), 0);
   EXPECT_EQ(find_first_output_step(150 << 20), kCheckpointStep - 1);
+  EXPECT_EQ(find_first_output_step(1 << 20, /*later_bytes=*/1 << 30), 0);
 }
 
 TEST(SearchLogTest, CheckpointReplacesALargeRoutineSnapshotBeforeItIsWritten) {

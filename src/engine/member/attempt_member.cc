@@ -467,7 +467,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
 // A sole member frees its input as it reads it: no other node's failure can end its attempt.
 void AttemptMember::keep_snapshot() {
   const wire::SearchState& state = table_->get_state();
-  log_.update_checkpoints(state);
+  log_.update_checkpoints(state, table_->get_slot() < table_->get_grid().get_width());
   log_.resume_logging(*context_->run_bytes);
   if (state.saves_snapshot() && has_next_round(state) && table_->get_slot() < state.width()) {
     LogEntry saved = table_->create_snapshot().value();

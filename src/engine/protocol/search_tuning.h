@@ -67,6 +67,23 @@ struct SearchTuning {
   std::uint64_t min_cut_key_count = 250'000;
   // A search makes its first checkpoint after this time, if it has many positions by then.
   Duration min_checkpoint_interval = std::chrono::seconds(1);
+  // Until a machine fails, further checkpoints must repay their cost at this mean time between the
+  // failures of one machine, or else protect 1 / significant_share_divisor of the work from one
+  // failure. See journal/logging-and-leaving.md.
+  Duration machine_failure_interval = std::chrono::hours(7 * 24);
+  std::uint32_t significant_share_divisor = 40;
+  // A smaller log entry can stay in memory, and is freed on the event thread.
+  std::uint64_t large_entry_bytes = std::uint64_t{4} << 20;
+  // The copy of a smaller checkpoint does not wait for its write, or behind the sync that follows.
+  std::uint64_t min_deferred_copy_bytes = std::uint64_t{64} << 20;
+  // The output entries before the checkpoint help only if both copies of a part of it are lost, and
+  // only as a whole. A node removes them once they take more than this.
+  std::uint64_t max_old_output_bytes = std::uint64_t{512} << 20;
+  // A larger routine snapshot does not stay beside two checkpoints and their copies.
+  std::uint64_t max_spare_snapshot_bytes = std::uint64_t{128} << 20;
+  // From this size of a member's part on, the checkpoint after a replay must repay its cost. A
+  // smaller copy takes a few seconds at most, and the time of earlier ones is mostly noise.
+  std::uint64_t large_checkpoint_part_bytes = std::uint64_t{256} << 20;
   // After a round of this duration, a member with spare memory keeps its finished tasks for a
   // recovery. See journal/streamed-replay.md.
   Duration min_cached_step_time = std::chrono::seconds(20);
