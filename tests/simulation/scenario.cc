@@ -53,6 +53,8 @@ SearchTuning draw_tuning(Random& random) {
   tuning.straggler_timeout = draw_log_uniform(random, 1ms, 500ms);
   tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
   if (random.draw_boolean(0.3)) tuning.conversion_depth = draw_log_uniform(random, 1, 30) - 1;
+  // A further draw would change every seed's scenario.
+  if (tuning.max_frame_size % 3 == 0) tuning.conversion_interval = 1 + (tuning.max_frame_size % 16);
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
   if (random.draw_boolean(0.3)) tuning.trace_memory_bytes = draw_log_uniform(random, 3000, 30'000);
   if (random.draw_boolean(0.5)) tuning.min_repetition_saving = tuning.large_step_key_count = 0;

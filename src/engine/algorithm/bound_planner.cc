@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "design/forecast/growth_model.h"
 #include "design/forecast/placement_count.h"
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
@@ -471,8 +472,7 @@ bool is_bound_probe_due(const wire::SearchState& state, const AttemptContext& co
          state.phase().kind() == state.exhaustive_phase().kind() && !context.puzzle.goals.empty() &&
          state.goal_key().empty() && state.pending_goal_key().empty() &&
          decode_options(context.invite.options()).representation == RepresentationKind::kAuto &&
-         RepresentationChoice::decode_id(state.representation_id()).kind !=
-             RepresentationKind::kMatrices;
+         get_main_representation(state) != RepresentationKind::kMatrices;
 }
 
 wire::BoundPlan plan_bounded_search(const wire::SearchState& state, const AttemptContext& context,

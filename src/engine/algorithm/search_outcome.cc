@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_phase.h"
 #include "engine/protocol/round_summary.h"
 #include "jobs/outcome_codec.h"
@@ -23,7 +24,7 @@ SearchStatistics build_statistics(const wire::SearchState& state) {
   statistics.positions_expanded = std::min(
       kMaxPositionCount,
       add_position_counts(get_counter(kExpandedCounter), get_counter(kLateExpansionCounter)));
-  statistics.representation = RepresentationChoice::decode_id(state.representation_id()).kind;
+  statistics.representation = get_main_representation(state);
   statistics.method =
       state.has_bounded_solution() ? SearchMethod::kBounded : SearchMethod::kExhaustive;
   statistics.records_expanded = get_counter(kExpandedRecordCounter);

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/key_selection.h"
 #include "engine/algorithm/removal_search.h"
 #include "engine/algorithm/search_phase.h"
@@ -159,7 +160,20 @@ bool exceeds_position_limit(const wire::SearchState& state, const wire::RoundSum
 
 void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
   state.set_representation_id(summary.representation_id());
-  state.set_min_capacity_bytes(summary.min_capacity_bytes());
+  // After a reversion, a replay or the trace can still need the plan of the matrices.
+  if (summary.reversion_samples().empty())
+    state.set_min_capacity_bytes(summary.min_capacity_bytes());
+}
+
+void finish_conversion(wire::SearchState& state) {
+  if (is_reversion(state)) {
+    record_probe("engine.revert_to_positions");
+    state.clear_table_load();
+    state.clear_work_nanoseconds();
+    state.clear_max_work_nanoseconds();
+  }
+  state.set_converted_depth(state.depth());
+  state.set_action(wire::ROUND_ACTION_STEP);
 }
 
 // Returns true if the plan has begun another phase.
@@ -195,7 +209,8 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     phase.end_phase(state);
   } else if (apply_bound_plan(state, summary)) {
     record_probe("engine.switch_to_bounded_search");
-  } else if (summary.representation_id() != 0 && !needs_goal_depth(state) &&
+  } else if ((summary.representation_id() != 0 || !summary.reversion_samples().empty()) &&
+             !needs_goal_depth(state) &&
              !phase.get_step_options(state, context.puzzle, *context.space).is_last_depth) {
     record_probe("engine.convert_representation");
     apply_choice(state, summary);
@@ -273,6 +288,9 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   *earlier.mutable_phase() = span.phase();
   *earlier.mutable_goal_key() = state.goal_key();
   earlier.set_goal_depth(state.goal_depth());
+  // A conversion reads the representation of the step before it.
+  if (span.action() == wire::ROUND_ACTION_CONVERT)
+    *earlier.add_step_spans() = find_step_span(state, step - 1);
   *earlier.add_step_spans() = span;
   if (is_continuation(state, step + 1)) *earlier.add_step_spans() = find_step_span(state, step + 1);
   earlier.set_epoch(state.epoch());
@@ -382,7 +400,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
     end_step(state, summary, context);
   } else {
-    state.set_action(wire::ROUND_ACTION_STEP);
+    finish_conversion(state);
   }
   if (state.has_removal()) {
     if (!has_search_failed(state)) end_decided_removal(state);
@@ -405,7 +423,7 @@ void request_checkpoint(wire::SearchState& state) {
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {
   record_probe("engine.abandon_conversion");
   state.set_representation_id(get_input_representation_id(state, state.step()));
-  state.clear_min_capacity_bytes();
+  if (state.converted_depth() == 0) state.clear_min_capacity_bytes();
   state.set_action(wire::ROUND_ACTION_STEP);
   branch_history(state, branch_id);
   request_checkpoint(state);
@@ -428,6 +446,7 @@ std::vector<NodeId> list_member_node_ids(const wire::SearchState& state) {
 }
 
 std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
+  if (is_reversion(state)) return *state.depth_histogram().rbegin();
   constexpr std::uint64_t kMaxGrowth = 8;
   const std::uint64_t size = get_frontier_size(state);
   const std::uint64_t older_size = get_digest(state.expected_digests(), kOlderRole).count;

@@ -109,6 +109,29 @@ void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary
   next.output_map = apply_assignments(map, std::move(offers), next.output_width);
 }
 
+// Returns a map that gives each slot one range, with its part of `shares` of the samples.
+std::shared_ptr<const PartitionMap> divide_samples(const wire::RoundSummary& summary,
+                                                   std::span<const std::uint32_t> shares) {
+  std::vector<KeyWord> samples(summary.reversion_samples().begin(),
+                               summary.reversion_samples().end());
+  std::ranges::sort(samples);
+  const std::uint64_t total_share = std::accumulate(shares.begin(), shares.end(), std::uint64_t{0});
+  auto map = std::make_shared<PartitionMap>();
+  std::uint64_t earlier_share = 0;
+  for (Slot slot = 0; slot < shares.size(); earlier_share += shares[slot++]) {
+    if (shares[slot] == 0) continue;
+    const std::size_t index = earlier_share * samples.size() / total_share;
+    if (earlier_share == 0) {
+      map->owners.front() = slot;
+    } else if (index > 0 && samples[index] > samples[index - 1] &&
+               samples[index - 1] >= map->first_prefixes.back()) {
+      map->first_prefixes.push_back(find_aligned_prefix(samples[index - 1], samples[index]));
+      map->owners.push_back(slot);
+    }
+  }
+  return map;
+}
+
 // A member that has not yet reported counts as one like the driver, at the median speed.
 std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
                                                  const wire::RoundSummary& summary,
@@ -158,11 +181,17 @@ PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
   next.total_share = compute_total_share(summary);
   next.target_shares = compute_target_shares(
       choose_permitted_width(next.output_width, summary, input, tuning), summary, input, tuning);
+  // A reversion moves every position in any case.
+  if (input.is_reversion)
+    next.output_width = std::min<std::uint32_t>(next.output_width, next.target_shares.size());
   next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
                                    input.bytes_per_member, input.node_count, tuning);
   next.output_map = next.input_map;
   next.incoming_shares.assign(next.output_width, 0);
-  if (summary.moves().values().empty()) {
+  if (input.is_reversion) {
+    next.output_map =
+        divide_samples(summary, std::span(next.target_shares).first(next.output_width));
+  } else if (summary.moves().values().empty()) {
     assign_offers(partition_plan, summary, next);
   } else {
     next.output_map =

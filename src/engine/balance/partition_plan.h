@@ -42,12 +42,13 @@ struct PartitionPlanInput {
   std::size_t node_count = 1;
   std::uint32_t thread_count = 1;
   bool has_tables = false;
+  bool is_reversion = false;           // The next round is one; see conversion_policy.h.
   std::uint64_t work_nanoseconds = 0;  // Of the last step. 0 without tables.
 };
 
-// Returns the next round's partition plan: it has the driver's moves, or else the offered ranges go
-// to nearby slots that are below their targets. The targets follow the frontier's size and the
-// members' capacities.
+// Returns the next round's partition plan: it divides the samples of a reversion, or has the
+// driver's moves, or else the offered ranges go to nearby slots that are below their targets. The
+// targets follow the frontier's size and the members' capacities.
 PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
                                      const wire::RoundSummary& summary,
                                      const PartitionPlanInput& input, const SearchTuning& tuning);

@@ -109,5 +109,15 @@ TEST_F(PartitionPlanTest, DriverMovesReplaceTheOffers) {
             (PartitionMap{{0, 100, 150, 250}, {0, 1, 0, 2}}));
 }
 
+TEST_F(PartitionPlanTest, ReversionNarrowsAtOnceAndDividesTheSamples) {
+  partition_plan = create_even_partition_plan(30, 0, 30, kPartitionTuning);
+  input = {.frontier_size = 50, .member_count = 30, .node_count = 30, .is_reversion = true};
+  for (const KeyWord prefix : {70, 10, 90, 30, 120, 50, 100, 20})
+    summary.add_reversion_samples(prefix);
+  const PartitionPlan next = compute_next_partition_plan();
+  EXPECT_EQ(next.output_width, 4);
+  EXPECT_EQ(*next.output_map, (PartitionMap{{0, 24, 64, 96}, {0, 1, 2, 3}}));
+}
+
 }  // namespace
 }  // namespace neroli

@@ -48,7 +48,9 @@ std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,
     new_width =
         width < column_count ? std::min(2 * fastest_width, column_count) : 2 * fastest_width;
   }
-  if (new_width < width && !is_narrowing_repaid(width, new_width, input, tuning)) new_width = width;
+  if (new_width < width && !input.is_reversion &&
+      !is_narrowing_repaid(width, new_width, input, tuning))
+    new_width = width;
   // An incomplete row needs links outside the grid, which only the last one is worth.
   if (new_width >= input.member_count) return input.member_count;
   return new_width == width ? width : round_down_width(new_width, input.node_count, tuning);

@@ -153,8 +153,10 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   if (width_ > 1 && state.step() > state_.step() && timeline_.size() < kMaxTimelineSize) {
     timeline_.push_back(describe_depth(state_, summary, elapsed));
   }
-  if (state.action() == wire::ROUND_ACTION_CONVERT)
-    spdlog::info("job {}: converting to matrices at depth {}", request_.job_id, state.depth());
+  if (state.action() == wire::ROUND_ACTION_CONVERT) {
+    spdlog::info("job {}: converting to {} at depth {}", request_.job_id,
+                 state.representation_id() == 0 ? "positions" : "matrices", state.depth());
+  }
   retire_stragglers(summary, elapsed);
   state_ = state;
   known_epoch_ = state.epoch();

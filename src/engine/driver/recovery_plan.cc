@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
@@ -298,9 +299,10 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   resumed.clear_suspension();
   schedule_checkpoint(input, replay, node, plan);
   // A conversion takes as long as dozens of steps, so it may never fit between recurring failures.
-  replay.plan.set_abandons_conversion(state.action() == wire::ROUND_ACTION_CONVERT &&
-                                      !plan.is_handover &&
-                                      get_sum(plan.counters, kRecoveryCounter) > 1);
+  // A reversion has lost the samples for its partition map, and the next step takes new ones.
+  replay.plan.set_abandons_conversion(
+      is_reversion(state) || (state.action() == wire::ROUND_ACTION_CONVERT && !plan.is_handover &&
+                              get_sum(plan.counters, kRecoveryCounter) > 1));
   resumed.set_width(replay.plan.resume_width());
   *join.mutable_replay() = std::move(replay.plan);
 }

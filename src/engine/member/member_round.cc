@@ -16,6 +16,7 @@ namespace {
 bool is_independent(const RoundTask& task) {
   return std::holds_alternative<StepTask>(task) || std::holds_alternative<CompletionTask>(task) ||
          std::holds_alternative<ConversionTask>(task) ||
+         std::holds_alternative<ReversionTask>(task) ||
          std::holds_alternative<PreparationTask>(task);
 }
 

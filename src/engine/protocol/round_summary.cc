@@ -131,6 +131,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   if (later.has_unfinished_intervals())
     summary.mutable_unfinished_intervals()->MergeFrom(later.unfinished_intervals());
   summary.mutable_samples()->MergeFrom(later.samples());
+  summary.mutable_reversion_samples()->MergeFrom(later.reversion_samples());
   summary.set_source_count(summary.source_count() + later.source_count());
   add_selected_keys(summary, get_span(later.selected_keys()), later.goal_delay());
   summary.mutable_added_members()->MergeFrom(later.added_members());

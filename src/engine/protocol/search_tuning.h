@@ -157,6 +157,8 @@ struct SearchTuning {
   std::optional<std::uint64_t> trace_memory_bytes;
   // Replaces the choice of the next representation by a change to bit matrices at this depth.
   std::optional<std::uint64_t> conversion_depth;
+  // With conversion_depth, the representation changes again this many depths after each change.
+  std::optional<std::uint64_t> conversion_interval;
   // Divides even the blocks of small bit matrices into bands.
   bool has_small_bands = false;
   // Replaces the probes by a change to a bounded search at this depth.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/round/member_table.h"
 
@@ -73,8 +74,8 @@ SumList MemberTable::discard_lookahead() {
 // A search on one member can be suspended before its next round, which would repeat the lookahead.
 bool MemberTable::can_look_ahead() const {
   return state_.action() == wire::ROUND_ACTION_STEP && partition_plan_.output_width > 1 &&
-         !is_choice_due() && !is_step_cached(state_, state_.step() + 1) &&
-         state_.suspension() == wire::SUSPENSION_NONE;
+         !is_choice_due(state_, *context_) && !is_reversion_due(state_, context_->node.tuning) &&
+         !is_step_cached(state_, state_.step() + 1) && state_.suspension() == wire::SUSPENSION_NONE;
 }
 
 bool MemberTable::has_watermarks() const {

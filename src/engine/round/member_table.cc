@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "engine/algorithm/bound_planner.h"
+#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
@@ -175,7 +177,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->samples_neighbors =
       phase.retains_depths(state_, context_->puzzle) && is_sampling_round(state_);
   const std::uint64_t max_positions = context_->invite.options().max_positions();
-  if (max_positions == 0) return input;
+  if (max_positions == 0 || is_reversion(state_)) return input;
   if (const auto count = phase.count_limited_positions(state_, state_.depth())) {
     input->position_limit = std::make_shared<PositionLimit>(max_positions, *count,
                                                             context_->space->get_key_word_count(),
@@ -225,10 +227,7 @@ RoundPlan MemberTable::plan_round() {
       plan.tasks.emplace_back(StartTask{kind, get_machine_count(), state_.is_replay()});
     }
   } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
-    kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);
-    for (const RunRole role : kRunRoles) {
-      for (const auto& run : runs[role]) plan.tasks.emplace_back(ConversionTask{role, run});
-    }
+    plan_conversion(plan, runs);
   }
   return plan;
 }
@@ -247,27 +246,41 @@ std::size_t MemberTable::get_machine_count() const {
   return state_.share_size() > 0 ? state_.share_size() : context_->node.node_count;
 }
 
-bool MemberTable::is_choice_due() const {
-  const SumList& histogram = state_.depth_histogram();
-  return static_cast<RepresentationKind>(state_.representation_kind()) ==
-             RepresentationKind::kAuto &&
-         !state_.is_replay() && state_.representation_id() == 0 &&
-         get_search_phase(state_).allows_conversion() &&
-         (state_.depth() == context_->node.tuning.conversion_depth ||
-          context_->prepared->catalog.is_choice_due(
-              {histogram.data(), histogram.data() + histogram.size()},
-              count_phase_positions(state_)));
+void MemberTable::plan_choice(RoundPlan& plan, const RunTable& runs) const {
+  const std::span<const std::uint64_t> counts = list_counts_since_conversion(state_);
+  if (slot_ == 0 && is_choice_due(state_, *context_)) {
+    plan.tasks.emplace_back(ChoiceTask{{counts.begin(), counts.end()},
+                                       get_machine_count(),
+                                       choose_unit_count(state_.members_size()),
+                                       partition_plan_.target_shares});
+  }
+  if (!is_reversion_due(state_, context_->node.tuning)) return;
+  // Every member receives all samples.
+  const std::uint64_t sample_count = 256 + (8 * partition_plan_.input_width);
+  plan.tasks.emplace_back(SampleTask{runs[kPreviousRole], 1 + (counts.back() / sample_count)});
+}
+
+void MemberTable::plan_conversion(RoundPlan& plan, const RunTable& runs) {
+  kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);
+  for (const RunRole role : kRunRoles) {
+    for (const auto& run : runs[role]) {
+      if (!is_reversion(state_)) {
+        plan.tasks.emplace_back(ConversionTask{role, run});
+      } else if (role == kCandidateRole) {
+        add_digest(*report_.mutable_read_digests(), role, run->get_digest());
+      } else {
+        CHECK(role == kOlderRole || role == kPreviousRole, "a reversion has a run in role={}",
+              static_cast<int>(role));
+        plan.tasks.emplace_back(
+            ReversionTask{role, run, get_input_representation_id(state_, state_.step())});
+      }
+    }
+  }
 }
 
 void MemberTable::plan_step(RoundPlan& plan, RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
-  if (slot_ == 0 && is_choice_due()) {
-    plan.tasks.emplace_back(
-        ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()},
-                   get_machine_count(),
-                   choose_unit_count(state_.members_size()),
-                   partition_plan_.target_shares});
-  }
+  plan_choice(plan, runs);
   if (balancer_ && balancer_->is_plan_due(partition_plan_))
     plan.tasks.emplace_back(BalanceTask{balancer_, partition_plan_});
   add_goal_digests(runs, report_);
@@ -513,10 +526,10 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   }
   const bool is_alone =
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
-  const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&
-                            state_.action() != wire::ROUND_ACTION_START_AT_GOALS &&
-                            state_.suspension() != wire::SUSPENSION_BARRIER &&
-                            !state_.has_partial_results();
+  const bool has_forecast =
+      state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&
+      state_.action() != wire::ROUND_ACTION_START_AT_GOALS && !is_reversion(state_) &&
+      state_.suspension() != wire::SUSPENSION_BARRIER && !state_.has_partial_results();
   if (has_forecast && !is_alone && get_table_load() == 0) add_offers();
 }
 
@@ -589,6 +602,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
                                  .node_count = context_->node.node_count,
                                  .thread_count = state_.thread_count(),
                                  .has_tables = state_.table_load() > 0,
+                                 .is_reversion = is_reversion(state_),
                                  .work_nanoseconds = state_.work_nanoseconds()};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
   // A narrowing search has left most tables for good.

@@ -101,8 +101,9 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
   // Returns the number of machines that the search can spread to.
   [[nodiscard]] std::size_t get_machine_count() const;
-  // Returns true if the next round can have another representation.
-  [[nodiscard]] bool is_choice_due() const;
+  // Adds the tasks of a step that can lead to a conversion.
+  void plan_choice(RoundPlan& plan, const RunTable& runs) const;
+  void plan_conversion(RoundPlan& plan, const RunTable& runs);
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
   void plan_step(RoundPlan& plan, RunTable& runs, const std::vector<PrefixInterval>& intervals);

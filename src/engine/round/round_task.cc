@@ -15,6 +15,7 @@
 #include "engine/resources/run_kind.h"
 #include "engine/round/step_runner.h"
 #include "search/keys/key_array.h"
+#include "search/keys/key_sorter.h"
 
 namespace neroli {
 namespace {
@@ -331,6 +332,50 @@ void run_task(const RoundInput& input, ConversionTask& task, TaskResult& result)
   const RunRole role = task.role == kAcceptedRole ? kCandidateRole : task.role;
   write_runs(input.get_representation().encode_keys(role, keys, *input.output_map), role, input,
              result);
+}
+
+void run_task(const RoundInput& input, SampleTask& task, TaskResult& result) {
+  for (const auto& run : std::exchange(task.runs, {})) {
+    input.get_representation().visit_keys(
+        *run->load_run(), task.stride,
+        [&](std::span<const KeyWord> key) { result.summary.add_reversion_samples(key.back()); });
+  }
+}
+
+// The step knows no other positions, so none of its successors is certain to be new.
+void write_successors(const RoundInput& input, std::span<const KeyWord> keys, TaskResult& result) {
+  StepTask step{
+      .intervals = IntervalSet(1), .runs = {}, .shared_candidates = std::make_shared<RunList>()};
+  for (OwnedRun& owned : input.get_representation().encode_keys(kAcceptedRole, keys, {}))
+    step.runs[kAcceptedRole].push_back(store_run(std::move(owned.run), input, result));
+  StepOutput output = run_step(input, step, kCandidateRole, result);
+  for (const RunRole role : {kAcceptedRole, kCandidateRole})
+    write_runs(std::move(output.runs[role]), kCandidateRole, input, result);
+}
+
+void run_task(const RoundInput& input, ReversionTask& task, TaskResult& result) {
+  const auto run = std::exchange(task.run, nullptr)->load_run();
+  std::vector<RecordView> records;
+  add_digest(
+      *result.summary.mutable_read_digests(), task.role,
+      list_records(std::array{RunSlice{run->chunks, run->payload}}, IntervalSet(1), records));
+  std::vector<KeyWord> keys;
+  const std::stop_token stop_token = input.context->stopper.get_token();
+  const auto write_keys = [&] {
+    if (stop_token.stop_requested()) throw TaskStoppedError();
+    const auto sorted_keys = sort_unique_keys(keys, input.context->space->get_key_word_count());
+    write_runs(input.get_representation().encode_keys(task.role, sorted_keys, *input.output_map),
+               task.role, input, result);
+    if (task.role == kPreviousRole) write_successors(input, sorted_keys, result);
+    keys.clear();
+  };
+  constexpr std::size_t kMaxWordCount = 1 << 16;
+  input.context->prepared->get_representation(task.representation_id, stop_token)
+      .visit_keys(*run, 1, [&](std::span<const KeyWord> key) {
+        if (keys.size() >= kMaxWordCount) write_keys();
+        keys.insert(keys.end(), key.begin(), key.end());
+      });
+  if (!keys.empty()) write_keys();
 }
 
 void run_task(const RoundInput& input, const TableLoadTask& /*task*/, TaskResult& result) {

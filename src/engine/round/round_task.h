@@ -147,6 +147,18 @@ struct ConversionTask {
   RunRole role = kOlderRole;
   std::shared_ptr<StoredRun> run;
 };
+// Reports the prefix of one in `stride` positions of `runs`, which are matrices.
+struct SampleTask {
+  RunList runs;
+  std::uint64_t stride = 1;
+};
+// Encodes a run of matrices as single positions. Those of kPreviousRole also get their successors,
+// because the candidates of matrices lack all inner moves.
+struct ReversionTask {
+  RunRole role = kOlderRole;
+  std::shared_ptr<StoredRun> run;
+  std::uint64_t representation_id = 0;  // Of `run`.
+};
 // Lists the loads of the representation's tables.
 struct TableLoadTask {};
 // Builds tables before a step needs them.
@@ -165,10 +177,10 @@ struct PlanTask {
   std::shared_ptr<const wire::SearchState> state;
   std::shared_ptr<SharedWork> work;
 };
-using RoundTask =
-    std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask, CompletionTask,
-                 CompactionTask, MigrationTask, RetentionTask, SelectionTask, TransferTask,
-                 TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
+using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, ConversionTask,
+                               SampleTask, ReversionTask, CompletionTask, CompactionTask,
+                               MigrationTask, RetentionTask, SelectionTask, TransferTask,
+                               TableLoadTask, PreparationTask, SourceTask, BoundTask, PlanTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

@@ -192,7 +192,10 @@ MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes) {
 bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count) {
   // The conversion of a key costs as much as ten expansions, so it must be early.
   constexpr std::uint64_t kMinPositionCount = 1 << 17;
+  // A search that has left matrices would otherwise take its first depths for rapid growth.
+  constexpr std::uint64_t kMinGrowthFactor = 4;
   return position_count >= kMinPositionCount &&
+         histogram.back() / kMinGrowthFactor >= histogram.front() &&
          position_count - histogram.back() < std::bit_floor(position_count);
 }
 

@@ -18,7 +18,7 @@ std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
                                                      bool is_optional = false);
 
 // A search of single positions reconsiders matrices whenever its count has doubled. Both arguments
-// describe its complete depths.
+// describe its complete depths of single positions.
 bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count);
 
 // Returns the `position_count` for propose_matrix_plan: at most that of `histogram`, and 0 if

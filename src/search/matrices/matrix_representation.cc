@@ -57,6 +57,20 @@ class MatrixRepresentation final : public Representation {
     return runs;
   }
 
+  void visit_keys(const Run& run, std::uint64_t stride, const KeyVisitor& visit) const override {
+    RecordBuffer buffer;
+    std::uint64_t index = 0;
+    for (const Chunk& chunk : run.chunks) {
+      const std::string_view payload = get_chunk_slice(run, chunk).payload;
+      const MatrixIndex matrix = find_matrix(chunk, payload);
+      unpack_record(payload, buffer).visit_words([&](std::uint32_t address, std::uint32_t word) {
+        for (; word != 0; word &= word - 1) {
+          if (index++ % stride == 0) visit(decode_bit({matrix, address + std::countr_zero(word)}));
+        }
+      });
+    }
+  }
+
   [[nodiscard]] std::vector<KeyWord> find_keys(std::span<const KeyWord> keys,
                                                std::uint64_t /*depth*/,
                                                const RunSource& source) const override {
@@ -141,10 +155,8 @@ class MatrixRepresentation final : public Representation {
         const auto [line, first_bit] = tables->layout.locate_stored_panel(address / kPanelBitCount);
         word &= tables->words[tables->words[line_masks + line] +
                               ((first_bit + (address % kPanelBitCount)) / 32)];
-        for (; word != 0; word &= word - 1) {
-          visit(space_->encode_position(
-              plan_->decode_position({matrix, address + std::countr_zero(word)})));
-        }
+        for (; word != 0; word &= word - 1)
+          visit(decode_bit({matrix, address + std::countr_zero(word)}));
       });
     }
   }
@@ -163,6 +175,10 @@ class MatrixRepresentation final : public Representation {
  private:
   static MatrixIndex find_matrix(const Chunk& chunk, std::string_view payload) {
     return (chunk.first_prefix * kMatricesPerBand) + read_index_in_band(payload);
+  }
+
+  [[nodiscard]] Key decode_bit(MatrixBit bit) const {
+    return space_->encode_position(plan_->decode_position(bit));
   }
 
   // Returns the keys in ascending order of their bits.

@@ -45,6 +45,12 @@ class Representation {
   [[nodiscard]] virtual std::vector<OwnedRun> encode_keys(
       RunRole role, std::span<const KeyWord> keys, const PartitionMap& partition_map) const = 0;
 
+  // Passes the first of every `stride` positions of `run` to `visit`, in any order. Only a
+  // representation that a search can leave overrides it. Precondition: `run` is of a complete
+  // depth.
+  virtual void visit_keys(const Run& /*run*/, std::uint64_t /*stride*/,
+                          const KeyVisitor& /*visit*/) const {}
+
   // Returns those of the ascending `keys` that have `depth` by the runs of `source`, in any order.
   // Precondition: those were in kPreviousRole after step `depth`.
   [[nodiscard]] virtual std::vector<KeyWord> find_keys(std::span<const KeyWord> keys,

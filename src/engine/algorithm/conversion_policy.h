@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "engine/protocol/engine.pb.h"
+#include "engine/resources/attempt_context.h"
+
+// When a search with the representation `auto` converts. A **reversion** is a conversion from bit
+// matrices back to single positions, which have no tables and no cost per band. See
+// journal/reversion.md.
+namespace neroli {
+
+// Returns the histogram from the last conversion on, or all of it.
+std::span<const std::uint64_t> list_counts_since_conversion(const wire::SearchState& state);
+
+// Returns true if the driver chooses between positions and matrices in the step of `state`.
+bool is_choice_due(const wire::SearchState& state, const AttemptContext& context);
+
+// Returns true if the members sample their positions in the step of `state`, so that a reversion
+// follows it. Uses integer arithmetic, so that all members agree.
+bool is_reversion_due(const wire::SearchState& state, const SearchTuning& tuning);
+
+// Returns true if the round of `state` is a reversion.
+bool is_reversion(const wire::SearchState& state);
+
+// Returns the kind of the state's representation, or kMatrices after a reversion.
+RepresentationKind get_main_representation(const wire::SearchState& state);
+
+}  // namespace neroli
