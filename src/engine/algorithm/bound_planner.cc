@@ -14,7 +14,6 @@
 #include "base/probe.h"
 #include "design/forecast/growth_model.h"
 #include "design/forecast/placement_count.h"
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"

@@ -4,8 +4,8 @@
 #include <numeric>
 #include <utility>
 
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_phase.h"
+#include "engine/algorithm/search_state.h"
 #include "engine/protocol/round_summary.h"
 #include "jobs/outcome_codec.h"
 #include "puzzle/labeled_moves.h"

@@ -8,7 +8,6 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/key_selection.h"
 #include "engine/algorithm/removal_search.h"
 #include "engine/algorithm/search_phase.h"
@@ -427,6 +426,16 @@ void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {
   state.set_action(wire::ROUND_ACTION_STEP);
   branch_history(state, branch_id);
   request_checkpoint(state);
+}
+
+bool is_reversion(const wire::SearchState& state) {
+  return state.action() == wire::ROUND_ACTION_CONVERT && state.representation_id() == 0;
+}
+
+RepresentationKind get_main_representation(const wire::SearchState& state) {
+  return state.converted_depth() > 0
+             ? RepresentationKind::kMatrices
+             : RepresentationChoice::decode_id(state.representation_id()).kind;
 }
 
 bool is_search_ended(const wire::SearchState& state) {

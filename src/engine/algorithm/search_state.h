@@ -50,6 +50,12 @@ void request_checkpoint(wire::SearchState& state);
 // Replaces the conversion at state.step with a step of its input, in a new history.
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id);
 
+// Returns true if the round of `state` converts matrices back to single positions.
+bool is_reversion(const wire::SearchState& state);
+
+// Returns the kind of the state's representation, or kMatrices after a reversion.
+RepresentationKind get_main_representation(const wire::SearchState& state);
+
 bool is_search_ended(const wire::SearchState& state);
 // Returns true if the search has ended without a result, in the middle of a step.
 bool has_search_failed(const wire::SearchState& state);

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"

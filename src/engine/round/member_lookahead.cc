@@ -5,8 +5,8 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/round/conversion_policy.h"
 #include "engine/round/member_table.h"
 
 namespace neroli {

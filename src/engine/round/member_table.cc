@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "engine/algorithm/bound_planner.h"
-#include "engine/algorithm/conversion_policy.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
@@ -15,6 +14,7 @@
 #include "engine/protocol/round_summary.h"
 #include "engine/protocol/run_checksum.h"
 #include "engine/protocol/search_history.h"
+#include "engine/round/conversion_policy.h"
 #include "engine/round/step_interruption.h"
 
 namespace neroli {

@@ -1,4 +1,4 @@
-#include "engine/algorithm/conversion_policy.h"
+#include "engine/round/conversion_policy.h"
 
 #include <gtest/gtest.h>
 

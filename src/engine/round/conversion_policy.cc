@@ -1,4 +1,4 @@
-#include "engine/algorithm/conversion_policy.h"
+#include "engine/round/conversion_policy.h"
 
 #include <algorithm>
 #include <numeric>
@@ -76,16 +76,6 @@ bool is_reversion_due(const wire::SearchState& state, const SearchTuning& tuning
     return false;
   return tuning.conversion_depth ? has_conversion_interval_ended(state, tuning)
                                  : are_positions_faster(state, tuning);
-}
-
-bool is_reversion(const wire::SearchState& state) {
-  return state.action() == wire::ROUND_ACTION_CONVERT && state.representation_id() == 0;
-}
-
-RepresentationKind get_main_representation(const wire::SearchState& state) {
-  return state.converted_depth() > 0
-             ? RepresentationKind::kMatrices
-             : RepresentationChoice::decode_id(state.representation_id()).kind;
 }
 
 }  // namespace neroli

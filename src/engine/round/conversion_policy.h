@@ -21,10 +21,4 @@ bool is_choice_due(const wire::SearchState& state, const AttemptContext& context
 // follows it. Uses integer arithmetic, so that all members agree.
 bool is_reversion_due(const wire::SearchState& state, const SearchTuning& tuning);
 
-// Returns true if the round of `state` is a reversion.
-bool is_reversion(const wire::SearchState& state);
-
-// Returns the kind of the state's representation, or kMatrices after a reversion.
-RepresentationKind get_main_representation(const wire::SearchState& state);
-
 }  // namespace neroli
