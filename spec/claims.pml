@@ -8,6 +8,8 @@
  *
  * The job's record, its claim record and the term record are registers as job_records.pml verifies
  * them: a read returns at least the highest committed version. It can return or miss any higher one.
+ * A write is committed at the start of its confirmation round, which can also confirm the promises.
+ * A ballot omits its read if no acceptor stored a record when it gave its promise.
  *
  * JOB_RECORDS         the chosen record is written, and the acceptors do not fail
  * EARLIER_RELEASE     a minority holds an ended record that no such claim has chosen
@@ -49,6 +51,9 @@ byte written_jobs;
 byte term_floors[5];
 byte promised_terms[5];
 byte promised_proposers[5];
+/* Only those that store the job, or have confirmed a ballot below MAX_TERM: fewer holders allow more
+ * executions, and need fewer states. A catch-up restores their record. */
+byte record_holders;
 bool is_superseded;
 bool has_new_process; /* All others have its boot record. */
 
@@ -71,18 +76,36 @@ inline add_grant(node) {
 inline grant_promise(node) {
   promised_terms[node] = term;
   promised_proposers[node] = _pid + 1;
+  needs_read = needs_read || HAS(record_holders, node);
   add_grant(node)
 }
 
 #define CAN_CONFIRM(node) \
   (phase == confirming && promised_terms[node] == term && promised_proposers[node] == _pid + 1)
+inline confirm_promise(node) {
+#ifndef OMIT_HOLDER_CHECK /* An acceptor confirms only if it stores a record. */
+  WHEN(term < MAX_TERM, ADD(record_holders, BIT(node)));
+#endif
+  add_grant(node)
+}
 
 inline commit_claim(claim) {
   committed_claim = MAX(committed_claim, claim);
   REMOVE(written_claims, BIT(committed_claim + 1) - 1)
 }
 
-inline start_phase(next_phase) { phase = next_phase; grants = 0; has_boot_record = false }
+inline start_phase(next_phase) {
+  phase = next_phase;
+  grants = 0;
+  has_boot_record = false;
+  needs_read = false
+}
+inline start_write(claim) {
+  origin = (claim == 0 -> _pid + 1 : ORIGIN_OF_CLAIM(claim));
+  ADD(written_claims, BIT(CLAIM(term, origin)));
+  commit_claim(0);
+  start_phase(writing)
+}
 inline reset_ballot() { start_phase(idle); term = 0; origin = 0 }
 
 #ifdef OMIT_TERM_RECORD
@@ -105,26 +128,24 @@ inline reset_ballot() { start_phase(idle); term = 0; origin = 0 }
 active [PROPOSER_COUNT] proctype Proposer() {
   mtype phase = idle;
   byte term, origin, grants;
-  bool has_boot_record;
+  bool has_boot_record, needs_read;
 end:
   do
   :: atomic { phase == idle -> select(term : 1 .. USABLE_TERM); phase = promising }
   :: FOR_ANY_NODE(CAN_PROMISE, grant_promise)
   :: d_step { is_superseded && CAN_PROMISE(OLD_PROCESS) -> grant_promise(OLD_PROCESS) }
-  :: d_step { /* The read, and the start of the write. */
+  :: d_step { /* The read. */
       phase == promising && GRANT_COUNT >= MAJORITY && committed_job == 0 ->
-      origin = (committed_claim == 0 -> _pid + 1 : ORIGIN_OF_CLAIM(committed_claim));
-      ADD(written_claims, BIT(CLAIM(term, origin)));
-      commit_claim(0);
-      start_phase(writing)
+      start_write(committed_claim)
     }
+  :: d_step { phase == promising && GRANT_COUNT >= MAJORITY && !needs_read -> start_write(0) }
   :: d_step {
       phase == writing && committed_job == 0 ->
       commit_claim(CLAIM(term, origin));
       start_phase(confirming)
     }
-  :: FOR_ANY_NODE(CAN_CONFIRM, add_grant)
-  :: d_step { is_superseded && CAN_CONFIRM(OLD_PROCESS) -> add_grant(OLD_PROCESS) }
+  :: FOR_ANY_NODE(CAN_CONFIRM, confirm_promise)
+  :: d_step { is_superseded && CAN_CONFIRM(OLD_PROCESS) -> confirm_promise(OLD_PROCESS) }
   :: d_step {
       phase == confirming && GRANT_COUNT >= CONFIRMATION_COUNT ->
       assert(chosen_origin == 0 || chosen_origin == origin);
@@ -140,6 +161,7 @@ end:
 
 #define HAS_STORED_JOB(node) (chosen_origin != 0)
 inline forget_promise(node) { promised_terms[node] = 0; promised_proposers[node] = 0 }
+inline store_job(node) { ADD(record_holders, BIT(node)); forget_promise(node) }
 
 #define IS_ANY_NODE(node) true
 inline expire_promise(node) {
@@ -177,7 +199,7 @@ end:
            assert(committed_job == 0); committed_job = version);
       version = 0
     }
-  :: FOR_ANY_NODE(HAS_STORED_JOB, forget_promise)
+  :: FOR_ANY_NODE(HAS_STORED_JOB, store_job)
 #ifdef SUPERSEDED_PROCESS
   :: d_step {
       !has_new_process ->
@@ -186,6 +208,8 @@ end:
       term_floors[OLD_PROCESS] = term_floors[2];
       promised_terms[OLD_PROCESS] = promised_terms[2];
       promised_proposers[OLD_PROCESS] = promised_proposers[2];
+      ADD(record_holders, HAS(record_holders, 2) << OLD_PROCESS);
+      WHEN(record_holders != 0, ADD(record_holders, BIT(2))); /* By its catch-up. */
       restart_node(2)
     }
   :: d_step { /* The old process catches up again, and takes the place of the new one. */
@@ -198,6 +222,8 @@ end:
 #else
       restart_node(2);
 #endif
+      ADD(record_holders, HAS(record_holders, OLD_PROCESS) << 2);
+      REMOVE(record_holders, BIT(OLD_PROCESS));
       term_floors[OLD_PROCESS] = 0;
       forget_promise(OLD_PROCESS)
     }

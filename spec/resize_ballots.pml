@@ -30,7 +30,7 @@ byte chosen_value;
 
 mtype = { idle, promising, writing, confirming };
 
-inline reset_ballot() { phase = idle; term = 0; value = 0; grants = 0 }
+inline reset_ballot() { phase = idle; term = 0; value = 0; grants = 0; needs_read = false }
 
 inline raise_epoch(new_epoch) {
   epoch = new_epoch;
@@ -52,6 +52,7 @@ inline raise_epoch(new_epoch) {
            term > promised_terms[acceptor] ->                                                  \
        promised_terms[acceptor] = term;                                                        \
        promised_proposers[acceptor] = _pid + 1;                                                \
+       needs_read = needs_read || committed_claim != 0;                                        \
        grants = grants | 1 << acceptor                                                         \
      }                                                                                         \
   :: d_step {                                                                                  \
@@ -66,6 +67,7 @@ active [2] proctype Proposer() {
   mtype phase = idle;
   byte epoch, term, value, grants;
   byte min_term = 1;
+  bool needs_read; /* An acceptor stored a record when it gave its promise. */
 end:
   do
   :: d_step { phase == idle && min_term <= committed_term -> term = min_term; phase = promising }
@@ -75,6 +77,12 @@ end:
   :: d_step {
        phase == promising && HAS_QUORUM ->
        value = (committed_claim == 0 -> _pid + 1 : committed_claim % 2 + 1);
+       grants = 0;
+       phase = writing
+     }
+  :: d_step {
+       phase == promising && HAS_QUORUM && !needs_read ->
+       value = _pid + 1;
        grants = 0;
        phase = writing
      }
