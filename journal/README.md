@@ -35,6 +35,7 @@ describes the current release.
 | [Direct frames](direct-frames.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
 | [Tiles at scale](tiles-at-scale.md) | How many bytes does the fifteen puzzle send? |
 | [Job bursts](job-bursts.md) | Why were a hundred jobs slow on 600 machines? |
+| [Small jobs on a grid](small-jobs-on-a-grid.md) | Why did a small job take half a second on 500 machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Search phases](search-phases.md) | How does one engine run several kinds of search? |
 | [Resumption](resumption.md) | Which layer repeats the frames of a failed connection? |

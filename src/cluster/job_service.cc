@@ -49,7 +49,10 @@ class ReplicatedJobService final : public JobService {
         membership_(environment, *gatherer_, metrics_,
                     {[this] { return replica_.is_ready() && !resizer_.is_drained(); },
                      [this] { handle_view_update(); }, std::move(is_opening_store)}),
-        record_server_(context_, membership_),
+        record_server_(context_, membership_,
+                       [this](const wire::PromiseRequest& request) {
+                         return admission_.get_claims().get_promises().answer_request(request);
+                       }),
         catch_up_(context_, membership_),
         anti_entropy_(context_, membership_),
         replicator_(context_),

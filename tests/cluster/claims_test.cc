@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/probe.h"
 #include "cluster/replication/store_operations.h"
 #include "jobs/outcome_codec.h"
 #include "jobs/tombstone.h"
@@ -78,6 +79,34 @@ class ClaimsTest : public testing::Test {
   JobSubmission submission_{"name", "held", "key", {}};
   const JobId id_ = compute_job_id(submission_);
 };
+
+TEST_F(ClaimsTest, UncontendedClaimTakesOneWriteOnAnyNode) {
+  get_value(cluster_->submit_jobs(0, {{"", "held first", "commits the term", {}}}));
+  cluster_->simulator.run_for(100ms);
+  const auto probe_count = get_probe_counts()["claim_promises_confirmed_separately"];
+  get_value(cluster_->submit_jobs(1, {submission_}));
+  EXPECT_EQ(cluster_->get_service(1).get_metrics().replication_rounds, 4) << "also the job's write";
+  EXPECT_EQ(get_probe_counts()["claim_promises_confirmed_separately"], probe_count);
+}
+
+// Node 1 has the claim record without the promise, and node 2 the promise without the record. If
+// node 2 confirmed, a later ballot of nodes that report no record could omit its read.
+TEST_F(ClaimsTest, NodeWithoutTheClaimRecordConfirmsNoPromise) {
+  // These bytes of a PromiseRequest are the ID, with or without is_confirmation before it.
+  const std::string promise = "\x1a\x20" + encode_job_id(id_);
+  const std::string confirmation = "\x10\x01" + promise;
+  cluster_->simulator.get_network().set_message_hook([&](const simulation::Message& message) {
+    const bool is_promise = message.payload.find(promise) != std::string::npos &&
+                            message.payload.find(confirmation) == std::string::npos;
+    const bool is_dropped = (message.receiver == 1 && is_promise) ||
+                            (message.receiver == 2 && has_claim_record(message, id_));
+    return simulation::MessageAction{is_dropped ? 0U : 1U};
+  });
+  const auto probe_count = get_probe_counts()["claim_promises_confirmed_separately"];
+  EXPECT_EQ(get_error(cluster_->submit_jobs(0, {submission_})), ServiceErrorCode::kUnavailable);
+  EXPECT_GT(get_probe_counts()["claim_promises_confirmed_separately"], probe_count);
+  EXPECT_TRUE(cluster_->searches.empty());
+}
 
 TEST_F(ClaimsTest, RefusedImportEndsNoAcceptedJob) {
   for (const RecordState state : kEndedStates) {

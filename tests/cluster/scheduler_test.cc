@@ -64,8 +64,25 @@ TEST(SchedulerTest, AwaitedSmallJobSharesOneWriteWithItsSubmission) {
     };
     count_rounds("writes the term record");
     EXPECT_EQ(count_rounds(""), 2) << "one write";
-    EXPECT_EQ(count_rounds("key"), 5) << "also the read and the write of the claim";
+    EXPECT_EQ(count_rounds("key"), 4) << "also the write of the claim";
   }
+}
+
+TEST(SchedulerTest, AwaitedJobOnAGridNeedsOneWriteAlthoughItsSearchIsDelayed) {
+  TestCluster cluster(37);
+  JobSubmission submission{"name", "held", "", {}};
+  submission.wait_timeout = 1s;
+  std::optional<JobState> state;
+  cluster.get_service(0).submit_jobs(
+      {submission}, SIZE_MAX, [&](const auto& result) { state = get_value(result).at(0).state; });
+  cluster.wait_for_search_count(1);
+  const std::string id = cluster.searches[0].request.job_id;
+  cluster.get_host(0).report_solution(id, {{"A", "L"}});
+  cluster.simulator.run_for(150ms);
+  cluster.get_search(0).complete_search(id);
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(state, JobState::kComplete);
+  EXPECT_EQ(cluster.get_service(0).get_metrics().replication_rounds, 2);
 }
 
 TEST(SchedulerTest, DelaysTheAcceptanceOfAJobOnlyWhileItsClientWaits) {

@@ -79,7 +79,9 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
                return is_outdated() ||
                       (has_ready_majority() && replies.contains(context_.environment.node_id));
              },
-         .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); }},
+         .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); },
+         // The confirmation asks only these nodes. Of a bare majority, it would await the slowest.
+         .has_grace_period = !uncommitted_ids_.empty() && !is_full_mesh(context_.environment)},
         [self = shared_from_this()](const GatherReplies& replies) { self->finish_offer(replies); });
   }
 
@@ -210,8 +212,17 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   // reached yet holds nothing. It has a new boot ID by now, and does not count.
   void send_confirmation() {
     wire::RecordRequest request;
-    request.mutable_offer();
+    wire::Offer& offer = *request.mutable_offer();
+    for (const auto& [check, ids] : batch_.promise_checks) {
+      wire::PromiseRequest& encoded = *offer.add_promise_checks();
+      *encoded.mutable_ballot() = check->ballot;
+      encoded.set_is_confirmation(true);
+      for (const JobId& id : ids) encoded.add_ids(encode_job_id(id));
+      request.set_boot_digest(context_.replica.get_boot_digest());
+    }
     confirming_ids_.clear();
+    promising_ids_.clear();
+    boot_tally_ = BootRecordTally(context_.replica.get_boot_table());
     ++context_.metrics.replication_rounds;
     context_.gatherer.gather_replies(
         {.service = GatherService::kRecords,
@@ -224,15 +235,26 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
              [this](NodeId node, const GatherReply& reply) {
                const auto message = parse_message<wire::RecordReply>(reply.payload);
                const BootId boot_id = get_replica_boot_id(reply.boot_id, message);
+               boot_tally_.add_reply(node, message);
                if (boot_id != tally_.acknowledgements.at(node)) {
                  record_probe("records_confirmation_boot_changed");
                } else if (message.is_ready()) {
                  confirming_ids_.push_back(node);
+                 if (message.has_promises()) promising_ids_.push_back(node);
                }
              }},
-        [self = shared_from_this()](const GatherReplies&) {
-          self->is_quorum(self->confirming_ids_) ? self->succeed() : self->retry_offer();
-        });
+        [self = shared_from_this()](const GatherReplies&) { self->finish_confirmation(); });
+  }
+
+  // The records were committed when the round began, so each promise has outlasted their commit.
+  void finish_confirmation() {
+    if (!is_quorum(confirming_ids_)) return retry_offer();
+    if (has_current_quorum(context_, promising_ids_, boot_tally_)) {
+      for (const auto& [check, ids] : batch_.promise_checks) {
+        if (check->epoch == configuration_->get_epoch()) check->confirmed_count += ids.size();
+      }
+    }
+    succeed();
   }
 
   void retry_offer() {
@@ -265,6 +287,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   OfferTally tally_;
   BootRecordTally boot_tally_;
   std::vector<NodeId> confirming_ids_;
+  std::vector<NodeId> promising_ids_;  // Those of them that have granted every promise check.
 };
 
 }  // namespace

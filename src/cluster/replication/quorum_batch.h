@@ -1,18 +1,30 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "cluster/replication/record_exchange.h"
 
 namespace neroli {
 
+// Lets the confirmation round of a write of claim records also confirm their ballot's promises.
+struct PromiseCheck {
+  wire::Ballot ballot;
+  std::uint32_t epoch = 0;  // The ballot fails in any other one.
+  // Of the jobs for which a majority still had its promises after the commit.
+  std::size_t confirmed_count = 0;
+};
+
 struct QuorumBatch {
   // The highest record of each job that this node knows; null if it knows none.
   std::map<JobId, Record> records;
   // The records that other nodes are expected to lack.
   std::vector<Record> new_records;
+  std::vector<std::pair<std::shared_ptr<PromiseCheck>, std::vector<JobId>>> promise_checks;
 };
 
 // What the offers of one node have learned about its links. A message stays in their queues after

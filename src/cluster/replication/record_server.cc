@@ -1,5 +1,6 @@
 #include "cluster/replication/record_server.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -104,8 +105,11 @@ void answer_list(const RecordContext& context, const std::shared_ptr<PageSelecto
 
 }  // namespace
 
-RecordServer::RecordServer(RecordContext context, const Membership& membership)
-    : context_(context), replica_query_(context, membership) {
+RecordServer::RecordServer(RecordContext context, const Membership& membership,
+                           PromiseHandler answer_promise)
+    : context_(context),
+      replica_query_(context, membership),
+      answer_promise_(std::move(answer_promise)) {
   context.gatherer.set_handler(
       GatherService::kRecords,
       [this](NodeId origin, const std::string& payload, std::function<void(std::string)> reply) {
@@ -149,6 +153,12 @@ void RecordServer::answer_request(wire::RecordRequest request,
       };
   const RecordIndex& index = replica.get_index();
   try {
+    if (const auto& checks = request.offer().promise_checks(); !checks.empty()) {
+      wire::RecordReply message;
+      message.set_has_promises(std::ranges::all_of(
+          checks, [this](const auto& check) { return answer_promise_(check).is_granted(); }));
+      return send_reply(std::move(message));
+    }
     if (request.has_offer()) answer_offer(replica, *request.mutable_offer(), send_reply);
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));

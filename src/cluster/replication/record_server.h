@@ -10,8 +10,10 @@ namespace neroli {
 // Answers the record requests of all nodes from this node's replica.
 class RecordServer {
  public:
+  using PromiseHandler = std::function<wire::PromiseReply(const wire::PromiseRequest&)>;
+
   // Registers the handler of GatherService::kRecords.
-  RecordServer(RecordContext context, const Membership& membership);
+  RecordServer(RecordContext context, const Membership& membership, PromiseHandler answer_promise);
 
  private:
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
@@ -20,6 +22,7 @@ class RecordServer {
 
   RecordContext context_;
   ReplicaQuery replica_query_;
+  PromiseHandler answer_promise_;
 };
 
 }  // namespace neroli

@@ -176,6 +176,11 @@ void Replicator::run_batch(std::vector<Item> items) {
     ids_in_flight_.insert(item.proposal.id);
     Record& record = batch.records[item.proposal.id];
     record = merge_record_pair(record, item.proposal.record);
+    if (const auto& check = item.proposal.promise_check) {
+      auto& checks = batch.promise_checks;
+      if (checks.empty() || checks.back().first != check) checks.emplace_back().first = check;
+      checks.back().second.push_back(item.proposal.id);
+    }
   }
   std::vector<JobId> stored_ids;
   for (const auto& [id, record] : batch.records) {

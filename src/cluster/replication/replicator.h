@@ -13,12 +13,17 @@
 
 namespace neroli {
 
+// On a grid, a record that a small job's result would replace can wait this long for it. That
+// covers the search on a core that a large job keeps busy.
+inline constexpr Duration kGridWriteDelay = std::chrono::milliseconds(250);
+
 // A read of job `id`, and also a write if `record` is not null.
 struct Proposal {
   JobId id{};
   Record record;
   bool needs_round = false;     // Also for a committed result, which a tombstone can have replaced.
   bool includes_claim = false;  // Otherwise a claim record is passed as null.
+  std::shared_ptr<PromiseCheck> promise_check = nullptr;  // Of the ballot that writes `record`.
 };
 
 // The committed solution record of an import is not final: a searched one replaces it.

@@ -318,9 +318,10 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
   Duration max_delay{};
   if (job_count == 1) {
     // On a grid, a write involves so many nodes that saving one justifies a later acceptance.
+    const Duration wait_timeout = batch.submissions.front().wait_timeout;
     max_delay = is_full_mesh(context_.environment)
-                    ? std::min(batch.submissions.front().wait_timeout, kMaxSubmissionDelay)
-                    : kMaxSubmissionDelay;
+                    ? std::min(wait_timeout, kMaxSubmissionDelay)
+                    : std::clamp(wait_timeout, kMaxSubmissionDelay, kGridWriteDelay);
   }
   replicator_.commit_proposals(
       std::move(batch.proposals), max_delay,

@@ -83,6 +83,7 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
     BootRecordTally boot_records;
     std::vector<NodeId> granting_ids{};
     bool is_refused = false;
+    bool has_record = false;
   };
   const auto tally =
       std::make_shared<Tally>(Tally{BootRecordTally(context_.replica.get_boot_table())});
@@ -92,6 +93,7 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
     if (message.has_boot_records()) *boot_reply.mutable_boot_records() = message.boot_records();
     tally->boot_records.add_reply(node, boot_reply);
     if (message.is_granted()) tally->granting_ids.push_back(node);
+    tally->has_record |= message.has_record();
     if (!message.has_refused_term()) return;
     tally->is_refused = true;
     refused_term_ = std::max({refused_term_, ballot.term, message.refused_term()});
@@ -107,7 +109,10 @@ void ClaimPromises::gather_promises(Ballot ballot, bool is_confirmation,
        kPromiseTimeout,
        [=](const GatherReplies&) { return tally->is_refused || is_outdated() || is_granted(); },
        count_reply},
-      [=](const GatherReplies&) { callback(is_granted() ? std::optional(ballot) : std::nullopt); });
+      [=](const GatherReplies&) mutable {
+        ballot.needs_read = tally->has_record;
+        callback(is_granted() ? std::optional(ballot) : std::nullopt);
+      });
 }
 
 wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& request) {
@@ -119,10 +124,15 @@ wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& req
     *reply.mutable_boot_records() = replica.get_boot_table().encode_records();
   const Ballot ballot{static_cast<std::uint32_t>(request.ballot().term()),
                       request.ballot().random_id()};
+  // Its proposer has committed the term, so this node's own ballots need not.
+  committed_term_ = std::max(committed_term_, ballot.term);
   std::uint32_t promised_term = term_floor_;
   bool is_promised = true;
-  for (const std::string& id : request.ids()) {
-    const auto found = promises_.find(decode_job_id(id));
+  int record_count = 0;
+  for (const std::string& encoded_id : request.ids()) {
+    const JobId id = decode_job_id(encoded_id);
+    if (replica.get_stored_version(id) != RecordVersion{}) ++record_count;
+    const auto found = promises_.find(id);
     const Ballot promised = found == promises_.end() ? Ballot{} : found->second.ballot;
     promised_term = std::max(promised_term, promised.term);
     is_promised &= promised == ballot;
@@ -131,7 +141,9 @@ wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& req
     reply.set_refused_term(promised_term);
     return reply;
   }
-  reply.set_is_granted(true);
+  // A higher ballot omits its read unless a node that has confirmed this one reports a record.
+  reply.set_is_granted(!request.is_confirmation() || record_count == request.ids_size());
+  reply.set_has_record(record_count > 0);
   if (is_promised) return reply;
   const Promise promise{ballot, context_.environment.clock->get_time()};
   for (const std::string& id : request.ids()) promises_[decode_job_id(id)] = promise;

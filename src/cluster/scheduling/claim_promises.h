@@ -20,6 +20,8 @@ class ClaimPromises {
     std::uint32_t term = 0;  // At most one ballot of a job gets a majority in each term.
     std::uint64_t random_id = 0;
     std::uint32_t epoch = 0;  // Known only to the proposer. The ballot fails in any other one.
+    // Likewise. False if the majority that gave the promises stored no record of the jobs.
+    bool needs_read = false;
     bool operator==(const Ballot&) const = default;
   };
   // Receives std::nullopt if another ballot has interfered, or too few nodes have answered.
@@ -30,11 +32,13 @@ class ClaimPromises {
 
   // Passes a new ballot that a majority has promised for all of `ids`.
   void acquire_promises(const std::vector<JobId>& ids, const BallotCallback& callback);
-  // Passes `ballot` if a majority has neither lost nor replaced its promises for `ids`.
+  // Passes `ballot` if a majority has neither lost nor replaced its promises for `ids`, and stores
+  // their claim records. Precondition: those are committed.
   void confirm_promises(Ballot ballot, const std::vector<JobId>& ids,
                         const BallotCallback& callback);
   // This node answers requests from the first call at which its replica is ready under its boot ID.
   void handle_readiness_change();
+  wire::PromiseReply answer_request(const wire::PromiseRequest& request);
 
  private:
   struct Promise {
@@ -44,12 +48,11 @@ class ClaimPromises {
 
   void gather_promises(Ballot ballot, bool is_confirmation, const std::vector<JobId>& ids,
                        const BallotCallback& callback);
-  wire::PromiseReply answer_request(const wire::PromiseRequest& request);
   void remove_old_promises();
 
   RecordContext context_;
   Replicator& replicator_;
-  std::uint32_t committed_term_ = 0;  // Of this node's ballots.
+  std::uint32_t committed_term_ = 0;  // The highest that this node knows to be committed.
   std::uint32_t refused_term_ = 0;    // The next ballot needs a higher term.
   std::uint32_t term_epoch_ = 0;      // In which refused_term_ was raised to the term record.
   // No promise that this node has lost or expired has a higher term.

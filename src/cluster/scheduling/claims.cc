@@ -60,24 +60,34 @@ void Claims::claim_records(std::vector<Record> records, RecordsCallback callback
   run_ballot(operation);
 }
 
-// The read follows the promises, so it finds any record that a lower ballot can still choose.
+// The read follows the promises, so it finds any record that a lower ballot can still choose. One
+// of the promising nodes stores such a record, so the read is needed only if they report any.
 void Claims::run_ballot(const OperationPointer& operation) {
   operation->ballot_start_time = context_.environment.clock->get_time();
   promises_.acquire_promises(operation->list_claimed_ids(), [=, this](auto ballot) {
     if (!ballot) return handle_lost_ballot(operation);
-    commit_claims(operation, std::nullopt, [=, this] { write_claims(operation, *ballot); });
+    if (!ballot->needs_read) return write_claims(operation, *ballot);
+    commit_claims(operation, nullptr, [=, this] { write_claims(operation, *ballot); });
   });
 }
 
 // The records are chosen unless a higher ballot has been promised before they were committed.
 void Claims::write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot) {
-  commit_claims(operation, ballot.term, [=, this] {
-    promises_.confirm_promises(ballot, operation->list_claimed_ids(), [=, this](auto confirmed) {
-      // The request whose records are claimed does not back off, because the others wait for it.
-      if (!confirmed && operation->has_any_foreign_claim()) return handle_lost_ballot(operation);
-      operation->are_records_chosen = confirmed.has_value();
-      finish_or_retry(operation);
-    });
+  const auto finish_ballot = [=, this](std::optional<ClaimPromises::Ballot> confirmed) {
+    // The request whose records are claimed does not back off, because the others wait for it.
+    if (!confirmed && operation->has_any_foreign_claim()) return handle_lost_ballot(operation);
+    operation->are_records_chosen = confirmed.has_value();
+    finish_or_retry(operation);
+  };
+  const auto check = std::make_shared<PromiseCheck>();
+  check->ballot.set_term(ballot.term);
+  check->ballot.set_random_id(ballot.random_id);
+  check->epoch = ballot.epoch;
+  commit_claims(operation, check, [=, this, job_count = operation->claimed_records.size()] {
+    if (check->confirmed_count == job_count) return finish_ballot(ballot);
+    // The write's confirmation round has asked only some nodes, and for other ballots too.
+    record_probe("claim_promises_confirmed_separately");
+    promises_.confirm_promises(ballot, operation->list_claimed_ids(), finish_ballot);
   });
 }
 
@@ -94,14 +104,17 @@ void Claims::handle_lost_ballot(const OperationPointer& operation) {
   finish_or_retry(operation);
 }
 
-void Claims::commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
+void Claims::commit_claims(const OperationPointer& operation,
+                           const std::shared_ptr<PromiseCheck>& check,
                            const std::function<void()>& continue_claim) {
   std::vector<Proposal> proposals;
   std::vector<RecordVersion> versions;
   for (const auto& [id, record] : operation->claimed_records) {
-    proposals.push_back({.id = id,
-                         .record = term ? create_claim_record(id, *term, record->bytes) : nullptr,
-                         .includes_claim = true});
+    proposals.push_back(
+        {.id = id,
+         .record = check ? create_claim_record(id, check->ballot.term(), record->bytes) : nullptr,
+         .includes_claim = true,
+         .promise_check = check});
     versions.push_back(get_version(proposals.back().record));
   }
   replicator_.commit_proposals(std::move(proposals), {}, [=, this](const auto& records) {
@@ -140,7 +153,7 @@ void Claims::finish_or_retry(const OperationPointer& operation) {
   operation->backoff = std::clamp(2 * operation->backoff, kMinClaimBackoff, kMaxClaimBackoff);
   const Duration delay(context_.environment.generate_random() % operation->backoff.count());
   context_.timers.run_after(delay, [=, this] {
-    commit_claims(operation, std::nullopt, [=, this] {
+    commit_claims(operation, nullptr, [=, this] {
       operation->is_ballot_due(context_.environment.clock->get_time()) ? run_ballot(operation)
                                                                        : finish_or_retry(operation);
     });

@@ -55,9 +55,10 @@ class Claims {
 
   void run_ballot(const OperationPointer& operation);
   void write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot);
-  // Reads the claimed jobs from a majority, and with `term` also writes their claim records. Then
-  // calls `continue_claim`, unless no claimed job remains or no majority has answered.
-  void commit_claims(const OperationPointer& operation, std::optional<std::uint32_t> term,
+  // Reads the claimed jobs from a majority, and with `check` also writes its ballot's claim
+  // records. Then calls `continue_claim`, unless no claimed job remains or no majority has
+  // answered.
+  void commit_claims(const OperationPointer& operation, const std::shared_ptr<PromiseCheck>& check,
                      const std::function<void()>& continue_claim);
   void handle_lost_ballot(const OperationPointer& operation);
   void finish_or_retry(const OperationPointer& operation);

@@ -334,8 +334,9 @@ void Scheduler::report_solution(const std::string& job_id, std::vector<Move> sol
   if (!id || !running_ids_.contains(*id) || jobs_.at(*id).solution) return;
   DrivenJob& job = jobs_.at(*id);
   job.solution = std::move(solution);
+  const Duration delay = is_full_mesh(context_.environment) ? kSolutionDelay : kGridWriteDelay;
   job.solution_timer = context_.environment.clock->start_timer(
-      job.rank.scheduling_class.is_in_pack ? kOutcomeBatchDelay : kSolutionDelay,
+      job.rank.scheduling_class.is_in_pack ? kOutcomeBatchDelay : delay,
       [this, &job] { commit_solution(job); });
 }
 

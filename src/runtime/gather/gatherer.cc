@@ -21,6 +21,7 @@ using std::chrono::milliseconds;
 constexpr std::size_t kServiceCount = static_cast<std::size_t>(GatherService::kResize) + 1;
 // A node holds replies back for at most this long, and answers a call within it in any case.
 constexpr Duration kFlushDelay = milliseconds(40);
+constexpr Duration kMinGracePeriod = milliseconds(1);
 constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
 // How long a silent receiver keeps its subtree. Heartbeats find dead relays for everyone else.
 constexpr Duration kHeartbeatSilenceTimeout = milliseconds(300);
@@ -48,10 +49,12 @@ struct Call {
   std::uint64_t id = 0;
   NodeId origin = 0;
   GatherRequest request;
+  TimePoint start_time;
   TimePoint deadline;
   std::optional<Parent> parent;                   // Absent on the origin.
   std::function<void(GatherReplies)> completion;  // On the origin, until it has run.
   bool is_detour = false;
+  bool may_complete_early = false;
 
   std::set<NodeId> pending_targets;
   std::vector<Branch> branches;
@@ -63,6 +66,7 @@ struct Call {
   std::unique_ptr<Timer> deadline_timer;
   std::unique_ptr<Timer> silence_timer;
   std::unique_ptr<Timer> flush_timer;
+  std::unique_ptr<Timer> grace_timer;
 };
 
 // Only heartbeats spend extra connections to find dead nodes quickly. If every call did, an
@@ -88,6 +92,7 @@ class TreeGatherer final : public Gatherer {
     if (request.targets.empty()) request.timeout = Duration::zero();
     const auto call = create_call(environment_.node_id, std::move(request));
     call->completion = std::move(completion);
+    call->may_complete_early = call->request.is_sufficient != nullptr;
     start_deadline_timer(*call);
     dispatch_targets(*call, list_remote_targets(*call), false);
     if (call->pending_targets.contains(environment_.node_id)) {
@@ -120,7 +125,8 @@ class TreeGatherer final : public Gatherer {
     auto call = std::make_shared<Call>();
     call->id = next_call_id_++;
     call->origin = origin;
-    call->deadline = get_time() + request.timeout;
+    call->start_time = get_time();
+    call->deadline = call->start_time + request.timeout;
     call->pending_targets.insert(request.targets.begin(), request.targets.end());
     call->request = std::move(request);
     calls_.emplace(call->id, call);
@@ -205,6 +211,7 @@ class TreeGatherer final : public Gatherer {
     body.set_timeout_ms(
         std::chrono::ceil<milliseconds>(std::max(call.deadline - now, Duration::zero())).count());
     body.set_is_detour(detour_cause.has_value());
+    body.set_may_complete_early(call.may_complete_early);
     // The message borrows the payload, which can have many megabytes.
     body.mutable_payload()->swap(call.request.payload);
     const NodeId receiver = route.receiver;
@@ -316,6 +323,7 @@ class TreeGatherer final : public Gatherer {
                         .timeout = milliseconds(std::min(body.timeout_ms(), kMaxTimeoutMs))});
     call->parent = Parent{sender, body.call_id()};
     call->is_detour = body.is_detour();
+    call->may_complete_early = body.may_complete_early();
     dispatch_targets(*call, list_remote_targets(*call), false);
 
     const Handler& handler = handlers_.at(body.service());
@@ -373,7 +381,8 @@ class TreeGatherer final : public Gatherer {
       end_call(call);
     } else if (!call.parent) {
       const auto& is_sufficient = call.request.is_sufficient;
-      if (call.completion && is_sufficient && is_sufficient(call.replies)) run_completion(call);
+      if (!call.completion || !is_sufficient || !is_sufficient(call.replies)) return;
+      call.request.has_grace_period ? start_grace_timer(call) : run_completion(call);
     } else if (!call.replies.empty() || !call.refusals.empty()) {
       const bool awaits_only_suspects = std::ranges::all_of(
           call.pending_targets, [this](NodeId node) { return is_suspected(node); });
@@ -381,6 +390,8 @@ class TreeGatherer final : public Gatherer {
         flush_replies(call);
       } else {
         start_flush_timer(call);
+        if (call.may_complete_early && call.replies.size() >= call.pending_targets.size())
+          start_grace_timer(call);
       }
     }
   }
@@ -389,6 +400,17 @@ class TreeGatherer final : public Gatherer {
     if (call.flush_timer) return;
     call.flush_timer = environment_.clock->start_timer(
         kFlushDelay, bind_call(call.id, [this](Call& waiting) { flush_replies(waiting); }));
+  }
+
+  // Limits the wait for the slowest targets to a fraction of the time that the others have taken.
+  // journal/small-jobs-on-a-grid.md compares the fractions.
+  void start_grace_timer(Call& call) {
+    if (call.grace_timer) return;
+    const Duration delay = (get_time() - call.start_time) / (call.parent ? 4 : 2);
+    call.grace_timer = environment_.clock->start_timer(
+        std::clamp(delay, kMinGracePeriod, kFlushDelay), bind_call(call.id, [this](Call& waiting) {
+          waiting.completion ? run_completion(waiting) : flush_replies(waiting);
+        }));
   }
 
   void flush_replies(Call& call) {
@@ -414,6 +436,7 @@ class TreeGatherer final : public Gatherer {
     call.refusals.clear();
     call.buffered_bytes = 0;
     call.flush_timer.reset();
+    call.grace_timer.reset();
   }
 
   static void run_completion(Call& call) {

@@ -39,6 +39,8 @@ struct GatherRequest {
   // Optional. One of them runs for each target that replies or refuses before the completion.
   std::function<void(NodeId, const GatherReply&)> on_reply = nullptr;
   std::function<void(NodeId)> on_refusal = nullptr;
+  // Delays an early completion by a short grace period, in which more replies can arrive.
+  bool has_grace_period = false;
 };
 
 // Sends one request to many nodes and collects their replies, over a tree of grid links and around

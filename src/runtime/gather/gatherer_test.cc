@@ -149,6 +149,27 @@ TEST(GathererTest, DeliversBehindADeadRelayAfterAnEarlyCompletion) {
   for (NodeId node = 4; node < 100; ++node) EXPECT_GE(cluster.get_node(node).request_count, 1);
 }
 
+TEST(GathererTest, RelaysHoldNoMajorityBackForASlowMinority) {
+  EchoCluster cluster(500);
+  for (NodeId node = 1; node < 500; node += 5) cluster.get_node(node).reply_delay = 1s;
+  GatherRequest request = cluster.create_request();
+  request.is_sufficient = [](const GatherReplies& replies) { return replies.size() > 250; };
+  EXPECT_GT(cluster.run_gather(0, request).size(), 250);
+  EXPECT_LT(cluster.elapsed_time, 20ms) << "in simulated time; a relay's flush delay is 40 ms";
+}
+
+TEST(GathererTest, GracePeriodAddsOnlyRepliesThatFollowSoon) {
+  EchoCluster cluster(5);
+  for (const NodeId node : {0, 1, 2}) cluster.get_node(node).reply_delay = 20ms;
+  cluster.get_node(3).reply_delay = 25ms;
+  cluster.get_node(4).reply_delay = 50ms;
+  GatherRequest request = cluster.create_request();
+  request.is_sufficient = [](const GatherReplies& replies) { return replies.size() >= 3; };
+  EXPECT_EQ(cluster.run_gather(0, request).size(), 3);
+  request.has_grace_period = true;
+  EXPECT_EQ(cluster.run_gather(0, request).size(), 4);
+}
+
 TEST(GathererTest, AsksOnlyTheTargets) {
   EchoCluster cluster(100);
   GatherRequest request = cluster.create_request();
