@@ -388,6 +388,7 @@ void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& 
   const StepOutput output =
       input.steppers->run_step({.intervals = task.intervals,
                                 .partition_map = input.output_map.get(),
+                                .shrinks_sent_records = input.context->node.shrinks_sent_records,
                                 .prepares_tables = true,
                                 .stop_token = input.context->stopper.get_token()});
   result.summary.set_table_nanoseconds(output.table_nanoseconds);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bits.h"
+#include "search/matrices/commuting_moves.h"
 #include "search/matrices/goal_masks.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/product_writer.h"
@@ -113,6 +114,7 @@ BandTables BandBuilder::build_tables(BandIndex index) {
   for (const Side side : kSides) lines_[side].load_strip(band.node, band.strips[side]);
   list_crossings(plan_, band, lines_, limit, crossings_);
   for (const Side side : kSides) write_neighbors(side, limit);
+  if (is_pruning_) write_commuting_moves(crossings_, plan_.move_parity, tables_);
   write_goal_masks(plan_.rules.goals, lines_, limit, tables_);
   const std::vector<std::uint32_t> shuffle_words =
       write_products(plan_, crossings_, get_vector_shape(), limit, tables_);

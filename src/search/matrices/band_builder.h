@@ -20,6 +20,8 @@ class BandBuilder {
   BandBuilder(const MatrixPlan& plan, WordPool& pool, std::size_t max_bytes,
               std::function<void(std::size_t)> charge_bytes = nullptr);
 
+  // Only the tables that are built after a call with `true` have BandTables::commuting_moves.
+  void set_pruning(bool is_pruning) { is_pruning_ = is_pruning; }
   // Throws CorruptDataError if there is no such band. Throws RepresentationError.
   BandTables build_tables(BandIndex index);
   // Returns the estimated time of the builds since the last call; see PrefixWork.
@@ -41,6 +43,7 @@ class BandBuilder {
   WordPool& pool_;
   std::size_t max_bytes_;
   std::function<void(std::size_t)> charge_bytes_;
+  bool is_pruning_ = false;
   std::size_t max_line_bytes_ = 0;  // Of lines_, over all bands so far.
   std::array<LineSet, 2> lines_;    // By side.
   std::array<LineSet::Bitmap, 2> bitmaps_;

@@ -73,6 +73,10 @@ struct ProductSet {
   ByParity window_counts{};
 };
 
+// A bit for each of the first moves of a line in its NeighborLists.
+using MoveMask = std::uint8_t;
+inline constexpr std::size_t kMaskedMoveCount = 8;
+
 // The moves of one band. Immutable.
 struct BandTables {
   template <typename Value>
@@ -93,6 +97,9 @@ struct BandTables {
   // By side and parity: the NeighborLists, which all bands with an equal strip share.
   std::array<std::array<SharedWords, 2>, 2> neighbors{};
   std::uint32_t max_neighbor_count = 0;
+  // By side and parity: 0, or the offset of a MoveMask per line. It has the direct moves to a line
+  // whose crossings all apply to the source line too, and therefore commute with the move.
+  std::array<ByParity, 2> commuting_moves{};
   // By side. If the plan has exclusive moves, these are only their products, and all others are in
   // `other_products`, which pick the stored side.
   std::array<ProductSet, 2> product_sets{};

@@ -12,7 +12,6 @@
 #include <hwy/highway.h>
 
 #include "search/matrices/simd_bytes-inl.h"
-#include "search/matrices/simd_pruning-inl.h"
 #include "search/matrices/simd_shuffle-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -98,6 +97,14 @@ const std::uint8_t* find_nonzero_lines(const MatrixLayout& layout, Side side,
   return line_bits;
 }
 
+// Returns the lanes of `window` whose lines have a bit in `line_bits`.
+HWY_INLINE std::uint32_t select_window_lines(const LineWindow& window,
+                                             const std::uint8_t* line_bits) {
+  return load_unaligned<std::uint32_t>(line_bits + (window.first_line / 8)) >>
+             (window.first_line % 8) &
+         window.line_bits;
+}
+
 // A product with a nonzero line.
 struct ActiveProduct {
   std::uint32_t index = 0;
@@ -162,20 +169,6 @@ HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
   return {products, product_count};
 }
 
-// Returns the first and the last of the source offsets of the product's shuffles at `words`.
-HWY_INLINE std::array<std::uint32_t, 2> find_source_offsets(const Product& product,
-                                                            const std::uint32_t* words) {
-  std::array<std::uint32_t, 2> offsets{~0U, 0};
-  for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
-    const BitShuffle& shuffle = take_shuffle(words);
-    for (const std::uint32_t offset : shuffle.source_offsets)
-      offsets = {std::min(offsets[0], offset), std::max(offsets[1], offset)};
-    for (std::uint32_t layer = 0; layer < shuffle.layer_count; ++layer)
-      words += 1 + hwy::PopCount(*words);
-  }
-  return offsets;
-}
-
 HWY_INLINE void apply_shuffles(const Product& product, const std::uint32_t* words,
                                const std::uint32_t* panels, RecordWords lines,
                                PanelOutput& output) {
@@ -221,25 +214,13 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
   };
   while (prefetched_count < kPrefetchDistance) prefetch_product();
   const MatrixIndex target_bits = (visit.matrix % kMatricesPerBand) + target_flag;
-  CrossingPruner pruner(visit, set, side, scratch);
   RecordWords lines(picked_lines, picked_lines);
   for (const ActiveProduct& active : active_products) {
     prefetch_product();
     const Product& product = products[active.index];
     lines = {lines.data() + lines.size(), picked_lines + active.line_end};
     PanelOutput output = successors.begin_batch(lines.size() * product.shuffle_count);
-    const std::uint32_t* words = shuffles + product.shuffles;
-    if (pruner.should_prune(product)) {
-      const std::array source_offsets = find_source_offsets(product, words);
-      for (RecordWords rest = lines; !rest.empty();) {
-        const RecordWords kept_lines =
-            pruner.prune_crossing(active.index, rest, source_offsets, line_bits);
-        if (!kept_lines.empty())
-          apply_shuffles(product, words, pruner.get_panels(), kept_lines, output);
-      }
-    } else {
-      apply_shuffles(product, words, panels, lines, output);
-    }
+    apply_shuffles(product, shuffles + product.shuffles, panels, lines, output);
     successors.end_batch(product.target_matrix ^ target_bits, output);
   }
 }

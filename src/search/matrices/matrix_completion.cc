@@ -73,7 +73,7 @@ PanelRecord transpose_sparse_parents(std::span<const PanelRecord> parents,
 // Moves the columns of each square of `rows` while they are in the cache. With `keeps_columns`, it
 // also returns them.
 HWY_NOINLINE PanelRecord move_dense_columns(const PanelRecord& rows, const DenseMatrix& matrix,
-                                            const LineMover& mover, bool keeps_columns) {
+                                            const LineMover<>& mover, bool keeps_columns) {
   const PanelRange range = matrix.layout.get_range(get_other_side(matrix.layout.stored_side));
   const PanelOutput first =
       matrix.scratch.parent_columns.reserve_panels(keeps_columns ? range.end - range.first : 0);
@@ -107,11 +107,11 @@ std::size_t apply_inner_moves(MatrixVisit& visit, const DenseMatrix& matrix) {
     const std::uint32_t parity = get_side_parity(visit.matrix, side) ^ visit.move_parity;
     if (!visit.tables->has_neighbors(side, parity)) parents.clear();
     if (parents.empty()) continue;
-    const auto create_mover = [&] { return LineMover(matrix, *visit.tables, side, parity); };
+    const auto create_mover = [&] { return LineMover<>(matrix, *visit.tables, side, parity); };
     if (side != stored_side) {
       for (const PanelRecord& record : parents) column_word_count += 2 * record.words.size();
       if (parents.size() == 1 && is_dense_record(parents[0])) {
-        parents[0] = move_dense_columns(parents[0], matrix, create_mover(), !visit.owners.empty());
+        parents[0] = move_dense_columns(parents[0], matrix, create_mover(), visit.is_pruned);
         continue;
       }
       parents = {transpose_sparse_parents(parents, matrix)};
@@ -170,13 +170,37 @@ CompletedMatrix run_completion(MatrixVisit& visit, MatrixScratch& scratch) {
   return completed;
 }
 
+// Clears the positions that a commuting move of `side` has reached: the target of each crossing
+// finds their successors by that move. Precondition: can_prune_side.
+void prune_side(const MatrixVisit& visit, const DenseMatrix& matrix, Side side) {
+  const LineMover<true> mover(matrix, *visit.tables, side,
+                              get_side_parity(visit.matrix, side) ^ visit.move_parity);
+  for (const PanelRecord& record : visit.parents[side]) mover.move_record(record);
+}
+
+bool can_prune_side(const MatrixVisit& visit, Side side) {
+  const std::uint32_t parity = get_side_parity(visit.matrix, side) ^ visit.move_parity;
+  return visit.is_pruned && !visit.parents[side].empty() &&
+         visit.tables->commuting_moves[side][parity] != 0;
+}
+
 void prepare_picked_lines(const MatrixVisit& visit, const CompletedMatrix& completed,
                           MatrixScratch& scratch) {
   const DenseMatrix matrix(visit.layout, scratch);
   const Side side = visit.layout.stored_side;
   matrix.remove_panels(completed.arrivals);
-  if (get_product_set(visit, get_other_side(side)).product_count > 0)
-    transpose_side<false>(matrix, side, completed.rows.words.size());
+  const Side other_side = get_other_side(side);
+  const std::size_t word_count = completed.rows.words.size();
+  if (can_prune_side(visit, side)) prune_side(visit, matrix, side);
+  if (can_prune_side(visit, other_side)) {
+    transpose_side<true>(matrix, side, word_count);
+    matrix.clear_bits(side);
+    prune_side(visit, matrix, other_side);
+    if (get_product_set(visit, side).product_count > 0)
+      transpose_side<false>(matrix, other_side, word_count);
+  } else if (get_product_set(visit, other_side).product_count > 0) {
+    transpose_side<false>(matrix, side, word_count);
+  }
 }
 
 PanelRecord select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,

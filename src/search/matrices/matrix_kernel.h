@@ -23,8 +23,9 @@ struct MatrixVisit {
   MatrixIndex matrix = 0;
   std::uint32_t move_parity = 0;
   bool has_exclusive_moves = false;
+  bool is_pruned = false;  // The products omit the positions that a commuting move has reached.
   // By side: the previous depth of the matrix that its inner moves come from. Both are rows. With
-  // `owners`, complete_matrix replaces those of the columns with their transposition.
+  // `is_pruned`, complete_matrix replaces those of the columns with their transposition.
   std::array<std::vector<PanelRecord>, 2> parents;
   std::vector<PanelRecord> previous;  // The previous depth of this matrix.
   std::vector<RecordView> older;      // The depth before that.
@@ -33,8 +34,6 @@ struct MatrixVisit {
   // complete_matrix adds the digests of those three, each of which brings its record into the
   // cache.
   RoleArray<KeyDigest>* read_digests = nullptr;
-  // By band, or empty. Products for other owners are pruned.
-  std::span<const std::uint32_t> owners;
 };
 
 // Returns the products of the visited band that pick the lines of `side`.
@@ -53,14 +52,12 @@ struct MatrixScratch {
   RecordBuffer parent_columns;
   RecordBuffer arrivals;
   std::array<WordArray, 3> lists;  // Temporary.
-  std::array<WordArray, 5> pruning_lists;
-  PrefetchQueue prefetches;  // What the next visits read.
+  PrefetchQueue prefetches;        // What the next visits read.
 
   [[nodiscard]] std::size_t get_byte_count() const {
     std::size_t byte_count = panels.get_byte_count() + rows.get_byte_count() +
                              parent_columns.get_byte_count() + arrivals.get_byte_count();
     for (const WordArray& array : lists) byte_count += array.get_byte_count();
-    for (const WordArray& array : pruning_lists) byte_count += array.get_byte_count();
     return byte_count;
   }
 };
@@ -83,12 +80,12 @@ CompletedMatrix complete_matrix(MatrixVisit& visit, MatrixScratch& scratch);
 // Precondition: they are those of the completed matrix, and its goal_count is positive.
 PanelRecord select_goals(const MatrixVisit& visit, const PanelRecord& rows, MatrixScratch& scratch);
 
-// Applies the products to the completed matrix, which loses its arrivals.
+// Applies the products to the completed matrix, which loses its arrivals and pruned positions.
 void send_crossings(const MatrixVisit& visit, const CompletedMatrix& completed,
                     MatrixScratch& scratch, SuccessorBuffer& successors);
 
-// A part of send_crossings. It removes the arrivals, whose exclusive moves lead back, and gives the
-// matrix its columns if a product picks them.
+// A part of send_crossings. It removes the arrivals, whose exclusive moves lead back, and the
+// pruned positions. The matrix then has the lines of each side that a product picks.
 void prepare_product_sets(const MatrixVisit& visit, const CompletedMatrix& completed,
                           MatrixScratch& scratch);
 

@@ -25,7 +25,8 @@ Puzzle create_tray(const std::string& metric, const std::string& rows) {
 std::vector<std::uint64_t> count_first_depths(const Representation& representation,
                                               const PositionSpace& space, std::size_t depth_count,
                                               const PartitionMap& partition_map = {},
-                                              KeyDigest* row_digest = nullptr) {
+                                              KeyDigest* row_digest = nullptr,
+                                              std::uint64_t* successor_count = nullptr) {
   const std::unique_ptr<DepthStepper> stepper = representation.create_stepper(2 << 20);
   RoleRuns runs;
   runs[kCandidateRole] =
@@ -39,9 +40,20 @@ std::vector<std::uint64_t> count_first_depths(const Representation& representati
     StepOutput output = stepper->run_step(input);
     histogram.push_back(output.position_counts.at(0));
     if (row_digest != nullptr) *row_digest += output.read_digests[kPreviousRole];
+    if (successor_count != nullptr) *successor_count += output.successor_count;
     advance_roles(runs, std::move(output.runs));
   }
   return histogram;
+}
+
+// Returns a map in which each band has its own owner.
+PartitionMap create_band_map(const MatrixPlan& plan) {
+  PartitionMap map;
+  for (BandIndex band = 1; band < plan.band_count; ++band) {
+    map.first_prefixes.push_back(band);
+    map.owners.push_back(band);
+  }
+  return map;
 }
 
 TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
@@ -69,7 +81,7 @@ TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
   }
 }
 
-// Successors for the second owner are pruned and merged.
+// Successors for the second owner are merged.
 TEST(MatrixRepresentationTest, RowsHaveOneDigestForAllInstructionSetsAndOwners) {
   constexpr std::size_t kDepthCount = 12;
   const Puzzle puzzle = create_tray("slide", "['ABE..', 'CD...', '.....']");
@@ -87,6 +99,34 @@ TEST(MatrixRepresentationTest, RowsHaveOneDigestForAllInstructionSetsAndOwners) 
     hwy::SetSupportedTargetsForTest(target);
     EXPECT_EQ(compute_row_digest({{0, 1}, {0, 1}}), expected_digest) << hwy::TargetName(target);
     hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TEST(MatrixRepresentationTest, PruningOmitsSuccessorsAndChangesNoDepth) {
+  constexpr std::size_t kDepthCount = 14;
+  for (const std::string metric : {"step", "slide", "piece"}) {
+    const Puzzle puzzle = create_tray(metric, "['AAB.', 'C.B.', 'D..E']");
+    const auto space = create_position_space(puzzle);
+    for (const MatrixParameters parameters : {0U, 12 * kOrientationCount}) {
+      const auto plan = std::make_shared<const MatrixPlan>(
+          puzzle, parameters, MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000});
+      const auto search_depths = [&](const PartitionMap& partition_map) {
+        std::pair<KeyDigest, std::uint64_t> totals;
+        count_first_depths(*create_matrix_representation(plan, space, MemoryAccountant(1 << 30)),
+                           *space, kDepthCount, partition_map, &totals.first, &totals.second);
+        return totals;
+      };
+      for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+        SCOPED_TRACE(testing::Message() << metric << " parameters=" << parameters
+                                        << " target=" << hwy::TargetName(target));
+        hwy::SetSupportedTargetsForTest(target);
+        const auto [expected_digest, unpruned_count] = search_depths({});
+        const auto [digest, pruned_count] = search_depths(create_band_map(*plan));
+        hwy::SetSupportedTargetsForTest(0);
+        EXPECT_EQ(digest, expected_digest);
+        EXPECT_LT(pruned_count, unpruned_count);
+      }
+    }
   }
 }
 

@@ -43,12 +43,11 @@ class MatrixStepper final : public DepthStepper {
                  }) {}
 
   StepOutput run_step(const StepInput& input) override {
-    if (input.prepares_tables) {
-      prepare_tables(input);
-    } else {
-      static const PartitionMap kSoleOwnerMap;
-      list_band_owners(input.shrinks_sent_records ? *input.partition_map : kSoleOwnerMap);
-    }
+    const bool shrinks_records =
+        input.shrinks_sent_records && input.partition_map->owners.size() > 1;
+    // An inner move displaces a sole empty cell, so a parent never has the same crossing.
+    builder_.set_pruning(shrinks_records && plan_.board.get_empty_count() > 1);
+    if (input.prepares_tables) prepare_tables(input);
     Task task(input);
     pass_on_older_depth(task);
     successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {
@@ -57,8 +56,8 @@ class MatrixStepper final : public DepthStepper {
       drain_excess_output(task);
     });
     SuccessorBuffer::BatchMerger merger;
-    if (!band_owners_.empty() && !input.intervals.empty()) {
-      merger = std::bind_front(&MatrixStepper::merge_batches, this,
+    if (shrinks_records && !input.intervals.empty()) {
+      merger = std::bind_front(&MatrixStepper::merge_batches, this, input.partition_map,
                                input.partition_map->find_owner(input.intervals.front().first));
     }
     RoleArray<std::span<const RecordView>> unread_records;
@@ -136,14 +135,16 @@ class MatrixStepper final : public DepthStepper {
     return kVisitNanoseconds + (size * 5 / 4);
   }
 
-  void list_band_owners(const PartitionMap& map) {
-    if (map == listed_map_) return;
-    listed_map_ = map;
-    band_owners_.clear();
-    const KeyWord band_count = plan_.band_count;
-    for (std::size_t range = 1; range < map.owners.size(); ++range)
-      band_owners_.resize(std::min(map.first_prefixes[range], band_count), map.owners[range - 1]);
-    if (map.owners.size() > 1) band_owners_.resize(band_count, map.owners.back());
+  // Pruning takes two transpositions, which only the bytes of many sent products repay.
+  static bool should_prune(const Band& band, const StepInput& input) {
+    constexpr std::size_t kMaxTargetsPerRemoteTarget = 4;
+    if (band.tables->commuting_moves == std::array<ByParity, 2>{}) return false;
+    const std::uint32_t owner = input.partition_map->find_owner(band.index);
+    const std::vector<BandIndex>& targets = band.tables->target_bands;
+    const std::size_t remote_count = std::ranges::count_if(targets, [&](BandIndex target) {
+      return input.partition_map->find_owner(target) != owner;
+    });
+    return kMaxTargetsPerRemoteTarget * remote_count >= targets.size();
   }
 
   void prepare_tables(const StepInput& input) {
@@ -274,6 +275,7 @@ class MatrixStepper final : public DepthStepper {
 
   void visit_band(const Band& band, Task& task) {
     distribute_records(band, task);
+    const bool is_pruned = should_prune(band, task.input);
     MatrixIndex matrix = band.index * kMatricesPerBand;
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
@@ -287,9 +289,7 @@ class MatrixStepper final : public DepthStepper {
       visit.layout = band.tables->layout;
       visit.move_parity = plan_.move_parity;
       visit.has_exclusive_moves = !plan_.exclusive_moves.empty();
-      // An inner move displaces a sole empty cell, so a parent never has the same crossing.
-      visit.owners = std::span(band_owners_)
-                         .first(plan_.board.get_empty_count() > 1 ? band_owners_.size() : 0);
+      visit.is_pruned = is_pruned;
       prefetch_windows(visit);
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
@@ -333,12 +333,12 @@ class MatrixStepper final : public DepthStepper {
   }
 
   // Merging saves a fifth of the bytes. That repays a pass over the matrix only if they are sent.
-  std::optional<PanelRecord> merge_batches(std::uint32_t local_owner, MatrixIndex matrix,
-                                           std::span<const PanelRecord> batches,
+  std::optional<PanelRecord> merge_batches(const PartitionMap* map, std::uint32_t local_owner,
+                                           MatrixIndex matrix, std::span<const PanelRecord> batches,
                                            std::size_t panel_count) {
     constexpr std::size_t kMinPanelCount = 64;
     constexpr std::size_t kMaxAreaPerPanel = 64;
-    if (panel_count < kMinPanelCount || band_owners_[matrix / kMatricesPerBand] == local_owner)
+    if (panel_count < kMinPanelCount || map->find_owner(matrix / kMatricesPerBand) == local_owner)
       return std::nullopt;
     const MatrixLayout layout = plan_.find_band(matrix / kMatricesPerBand).get_layout();
     if (layout.get_end_index(kSuffixSide) > kMaxAreaPerPanel * panel_count) return std::nullopt;
@@ -383,8 +383,6 @@ class MatrixStepper final : public DepthStepper {
   BandBuilder builder_;
   MatrixScratch scratch_;
   RecordHasher record_hasher_{plan_};
-  PartitionMap listed_map_;
-  std::vector<std::uint32_t> band_owners_;
   SuccessorBuffer successors_;
   RoleArray<std::vector<RecordView>> records_;
   std::vector<RecordBuffer> previous_buffers_;  // Of the current band.

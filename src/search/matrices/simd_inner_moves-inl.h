@@ -17,7 +17,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// ORs the panels of one side of the parents into their neighbors in a matrix.
+// ORs the panels of one side of the parents into their neighbors in a matrix. With kRemoves, it
+// clears their bits instead, and only in the neighbors of BandTables::commuting_moves.
+template <bool kRemoves = false>
 class LineMover {
  public:
   // Precondition: the lines of `parent_parity` have neighbors.
@@ -26,6 +28,7 @@ class LineMover {
       : matrix_(matrix),
         side_(side),
         neighbors_(tables.get_neighbors(side, parent_parity)),
+        move_masks_(tables.get_array<MoveMask>(tables.commuting_moves[side][parent_parity])),
         has_short_offsets_(
             NeighborLists::has_short_offsets(tables.neighbors[side][parent_parity].size)),
         line_count_(tables.line_counts[side][parent_parity]),
@@ -63,6 +66,21 @@ class LineMover {
   // The panels of one pass stay in the first-level cache.
   static constexpr std::size_t kPassPanelCount = 192;
 
+  // Writes `first_move` plus each of the `targets` in `mask`, and returns the end of the output.
+  static HWY_INLINE std::uint32_t* copy_masked_moves(const std::uint16_t* targets, MoveMask mask,
+                                                     std::uint32_t first_move,
+                                                     std::uint32_t* output) {
+    for (std::size_t offset = 0; offset < kMaskedMoveCount; offset += kPartLaneCount) {
+      const LaneBits lane_bits = mask >> offset & ((1U << kPartLaneCount) - 1);
+      const Part part = hn::PromoteTo(
+          PartTag(), hn::LoadU(hn::Rebind<std::uint16_t, PartTag>(), targets + offset));
+      store_part(permute_selected<false>(hn::Add(part, broadcast_word(first_move)), lane_bits),
+                 output);
+      output += hwy::PopCount(lane_bits);
+    }
+    return output;
+  }
+
   // A move is the index of its target panel, plus 2^16 times the byte offset of its source.
   template <bool kHasShortOffsets>
   [[nodiscard]] HWY_NOINLINE RecordWords list_moves(RecordWords headers,
@@ -94,6 +112,10 @@ class LineMover {
       const std::span<const std::uint16_t> list = kHasShortOffsets
                                                       ? neighbors.get_short_list(lines[rank])
                                                       : neighbors.get_list(lines[rank]);
+      if constexpr (kRemoves) {
+        end = copy_masked_moves(list.data(), move_masks_[lines[rank]], first_moves[rank], end);
+        continue;
+      }
       const auto copy_moves = [&](std::size_t first) HWY_ATTR {
         for (std::size_t offset = first; offset != first + kStepSize; offset += hn::MaxLanes(tag)) {
           const auto targets = hn::PromoteTo(
@@ -118,9 +140,10 @@ class LineMover {
       const std::size_t index = load_half_word(move, 0);
       const auto* const source =
           reinterpret_cast<const std::uint32_t*>(sources + load_half_word(move, 1));
-      matrix.flags[index] = 1;
+      if constexpr (!kRemoves) matrix.flags[index] = 1;
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        merge_part(load_part(source + offset), matrix.get_panel(index) + offset);
+        (kRemoves ? remove_part : merge_part)(load_part(source + offset),
+                                              matrix.get_panel(index) + offset);
       });
     };
     // Nearby moves often have the same target, and would wait for each other's stores.
@@ -137,6 +160,7 @@ class LineMover {
   const DenseMatrix& matrix_;
   Side side_;
   NeighborLists neighbors_;
+  const MoveMask* move_masks_;
   bool has_short_offsets_;
   std::uint32_t line_count_;
   std::uint32_t* moves_;

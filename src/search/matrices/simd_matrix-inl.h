@@ -83,7 +83,7 @@ struct DenseMatrix {
          const std::uint32_t& header : RecordWords(record.headers)) {
       std::uint32_t* const panel = matrix.get_panel(load_panel_index(header));
       read_panel(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
-        store_part(hn::AndNot(part, load_part(panel + offset)), panel + offset);
+        remove_part(part, panel + offset);
       });
     }
   }
@@ -129,6 +129,12 @@ struct DenseMatrix {
                                          [&](std::size_t index)
                                              HWY_ATTR { return load_part(&headers[index]); });
     return output.get_record(first);
+  }
+
+  // Precondition: the panels of `side` are zero.
+  void clear_bits(Side side) const {
+    const PanelRange range = layout.get_range(side);
+    std::fill(bits + (range.first / 8), bits + (range.end / 8), 0);
   }
 
   // Clears the panels that have a bit.

@@ -114,6 +114,10 @@ HWY_INLINE void merge_part(Part part, std::uint32_t* words) {
   store_part(hn::Or(part, load_part(words)), words);
 }
 
+HWY_INLINE void remove_part(Part part, std::uint32_t* words) {
+  store_part(hn::AndNot(part, load_part(words)), words);
+}
+
 // Returns the part at `words`, and leaves zeros there.
 HWY_INLINE Part take_part(std::uint32_t* words) {
   const Part part = load_part(words);

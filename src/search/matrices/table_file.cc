@@ -20,14 +20,14 @@ namespace {
 
 // The binding stops compiling if BandTables gains a member.
 void visit_members(auto& tables, const auto& visit) {
-  auto& [layout, line_counts, neighbors, max_neighbor_count, product_sets, other_products,
-         goal_masks, shuffles, target_bands, words] = tables;
+  auto& [layout, line_counts, neighbors, max_neighbor_count, commuting_moves, product_sets,
+         other_products, goal_masks, shuffles, target_bands, words] = tables;
   for (auto& arrays : neighbors) {
     for (auto& array : arrays) visit(array);
   }
   [&](auto&... members) { (visit(members), ...); }(layout, line_counts, max_neighbor_count,
-                                                   product_sets, other_products, goal_masks,
-                                                   shuffles, target_bands, words);
+                                                   commuting_moves, product_sets, other_products,
+                                                   goal_masks, shuffles, target_bands, words);
 }
 
 // Only the process that wrote the file reads it, so values keep their layout in memory. An array is
