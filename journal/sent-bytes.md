@@ -1,0 +1,58 @@
+# The bytes that 500 members send
+
+**Problem.** On 500 one-core machines, `stairwell-piece` sent 0.92 bytes per position, and the network took nearly twice as long as the search.
+A byte costs about 20 ns there, so a change may spend 2.5 ns of both ends' time per saved bit.
+
+Byte counts are from `balance_benchmark`, with matrices from the start and one hop; they repeat exactly. Times are from a loaded machine, on which only simultaneous runs compare.
+
+## Where the bytes are
+
+| per member and depth | `sliding-step-40g`, 207 members, depth 100 | `stairwell-piece`, 128 members, depth 28 |
+| --- | --: | --: |
+| Sent, KB | 400 | 7,220 |
+| Destinations; compressed pieces; runs; records | 157; 161; 261; 3,031 | 95; 360; 1,189; 8,396 |
+| Indices, digests and trailers, before compression | 3.5% | 0.6% |
+| Pieces too small to compress | 3.2% | 0.1% |
+| Moved bands, before compression | 0.8% | 2.3% |
+| The gain of one piece per destination and round | 1.4% | 3.3% |
+| Bits per sent position | 10.4 | 7.3 |
+
+**Wrong guess: overheads.** Nearly all bytes are the products' positions. Only sending fewer, or coding them better, helps.
+
+**Wrong guess: the representation.** At 500 members, `sliding-step-40g` never converted: its 43 billion placements are below the limit of `can_matrices_use_machines`. Its 50 ns per position were those of
+single positions, whose kernel takes three quarters of that on one machine. A profile of 24 nodes showed no other item above 3%.
+
+## Pruning
+
+A position need not cross if a parent makes the same crossing, one direct inner move away. Release 0.5.0 tested that per remote crossing, along its picked lines only.
+A scalar program applied other rules to samples of three consecutive depths. These are bytes per position if every crossing were remote:
+
+| rule | `sliding-step-2g` | `sliding-piece-2g` | `stairwell-piece`, depth 24 |
+| --- | --: | --: | --: |
+| None | 0.84 | 1.46 | 4.08 |
+| Per crossing, picked side (0.5.0) | 0.50 | 1.23 | 3.05 |
+| Per crossing, the better side | 0.32 | 1.18 | 2.80 |
+| **Per matrix, both sides: moves that enable no crossing** | **0.37** | **1.19** | **2.68** |
+| That, and the rule of 0.5.0 | 0.31 | 1.09 | 2.44 |
+| Per crossing, both sides | 0.23 | 0.94 | 2.14 |
+| That, and no reverse crossings | 0.14 | 0.67 | 1.74 |
+
+The last two rules need a transposition per crossing, and a label per candidate. The chosen one needs a byte per line in the tables, which take 7% longer, and two transpositions per visit. It also shrinks the local products.
+
+| bytes; CPU samples of the whole run, tables included | `sliding-step-2g`, 64 members, to depth 104 | `sliding-piece-2g`, 64, to 96 | `stairwell-piece`, 128, to 26 |
+| --- | --- | --- | --- |
+| None | 0.57; 8,051 | 0.82; 20,056 | |
+| 0.5.0 | 0.34; 7,848 | 0.70; 23,220 | 1.26; 148 ns |
+| **Per matrix** | **0.26; 7,010** | **0.68; 20,353** | **1.08; 136 ns** |
+| Both | 0.22; 8,010 | 0.62; 24,342 | 1.01; 151 ns |
+
+The bytes are those of the last depth. In the last depth of `sliding-piece-2g`, tasks took 22 instead of 31 ns per position. Keeping the old rule too costs 60 to 130 ns per saved byte, so it was deleted.
+
+Measured in the scalar program, and not built:
+
+| refinement | fewer bytes: `sliding-piece-2g`, `stairwell-piece` |
+| --- | --- |
+| A crossing of the piece that has just moved does not count as enabled. | 9%, 4% |
+| The same with indirect moves; an upper bound | 10%, 9% |
+| Moves between strips are not pruned, and disable no mark. | 0%, 4% |
+| The same for rare crossings | Worse |
