@@ -63,6 +63,7 @@ describes the current release.
 | entry | question |
 | --- | --- |
 | [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md), [checkpoint bytes](checkpoint-bytes.md), [logging and leaving](logging-and-leaving.md) | What is saved during a search, and at what cost? |
+| [Sent bytes](sent-bytes.md) | What do hundreds of members send each other, and what makes it less? |
 | [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
 | [Recovery policy](recovery-policy.md) | Does a job run, move, wait or fail? |
 | [Peer health](peer-health.md) | When is a silent node dead? |
