@@ -6,10 +6,18 @@
 
 namespace neroli {
 
+std::size_t compute_square_side(std::size_t count) {
+  return static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(count))));
+}
+
 std::size_t get_grid_column_count(std::size_t node_count) {
   constexpr std::size_t kMaxMeshSize = 32;
   if (node_count <= kMaxMeshSize) return node_count;
-  return static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(node_count))));
+  const std::size_t side = compute_square_side(node_count);
+  constexpr std::size_t kMaxUndividedRowSize = 10;
+  if (side <= kMaxUndividedRowSize) return side;
+  const std::size_t factor = compute_square_side(side);
+  return factor * ((side + factor - 1) / factor);
 }
 
 std::vector<NodeId> list_grid_neighbors(NodeId node_id, std::size_t node_count) {

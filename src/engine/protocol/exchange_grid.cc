@@ -1,7 +1,6 @@
 #include "engine/protocol/exchange_grid.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <numeric>
 #include <utility>
@@ -14,15 +13,24 @@ namespace {
 
 using Radices = std::vector<std::uint32_t>;
 
-// Returns the ways to cover `size` slots: one stage, or two of nearly equal size.
-std::vector<Radices> list_factorizations(std::uint32_t size) {
+// Returns two radices of nearly equal size whose product is at least `size`.
+Radices cover_with_square(std::uint32_t size) {
+  const auto side = static_cast<std::uint32_t>(compute_square_side(size));
+  return {side, (size + side - 1) / side};
+}
+
+// Returns the ways to cover `size` slots: one stage, or two of nearly equal size. Only the last
+// stages of a grid can cover more, with `may_exceed_size`.
+std::vector<Radices> list_factorizations(std::uint32_t size, bool may_exceed_size) {
   if (size == 1) return {{}};
   std::uint32_t factor = 1;
   for (std::uint32_t candidate = 2; candidate * candidate <= size; ++candidate) {
     if (size % candidate == 0) factor = candidate;
   }
-  if (factor == 1) return {{size}};
-  return {{size}, {size / factor, factor}};
+  std::vector<Radices> factorizations{{size}};
+  if (factor > 1) factorizations.push_back({size / factor, factor});
+  if (may_exceed_size && size > 4) factorizations.push_back(cover_with_square(size));
+  return factorizations;
 }
 
 }  // namespace
@@ -88,15 +96,12 @@ ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_m
       width < column_count || (is_mesh && width % column_count != 0) ? width : column_count;
   std::vector<Radices> candidates;
   if (width > 1 && is_mesh) candidates.push_back({width});
-  for (const Radices& row_radices : list_factorizations(row_size)) {
-    for (const Radices& column_radices : list_factorizations((width + row_size - 1) / row_size)) {
+  const std::uint32_t row_count = (width + row_size - 1) / row_size;
+  for (const Radices& row_radices : list_factorizations(row_size, row_count == 1)) {
+    for (const Radices& column_radices : list_factorizations(row_count, true)) {
       Radices& radices = candidates.emplace_back(row_radices);
       radices.insert(radices.end(), column_radices.begin(), column_radices.end());
     }
-  }
-  if (width > 4 && is_mesh) {
-    const auto side = static_cast<std::uint32_t>(std::ceil(std::sqrt(width)));
-    candidates.push_back({side, (width + side - 1) / side});
   }
   const auto estimate_cost = [&](const Radices& radices) {
     std::uint64_t cost = 0;

@@ -27,12 +27,20 @@ TEST(ExchangeGridTest, GroupDiffersInOneDigit) {
   EXPECT_THAT(grid.list_group(4, 1), ElementsAre(1, 4));
 }
 
-class IncompleteGridTest : public ::testing::TestWithParam<std::uint32_t> {
+class IncompleteGridTest : public ::testing::TestWithParam<ExchangeGrid> {
  protected:
-  const ExchangeGrid grid{{4, 3, 2}, GetParam()};
+  const ExchangeGrid grid = GetParam();
 };
 
-INSTANTIATE_TEST_SUITE_P(Widths, IncompleteGridTest, ::testing::Values(2, 7, 13, 17, 23, 24));
+std::vector<ExchangeGrid> list_incomplete_grids() {
+  std::vector<ExchangeGrid> grids;
+  for (const std::uint32_t width : {2, 7, 13, 17, 23, 24}) grids.push_back({{4, 3, 2}, width});
+  for (const std::uint32_t width : {11, 73, 84, 121})
+    grids.push_back(choose_exchange_grid(width, 0, 121, kGridTuning));
+  return grids;
+}
+
+INSTANTIATE_TEST_SUITE_P(Widths, IncompleteGridTest, ::testing::ValuesIn(list_incomplete_grids()));
 
 TEST_P(IncompleteGridTest, EverySlotGetsEveryReportOnceAndInOrder) {
   std::vector<Slot> slots(grid.get_width());
@@ -85,6 +93,16 @@ TEST(ExchangeGridTest, LargerRoundsUseFewerStages) {
   EXPECT_THAT(choose_exchange_grid(16, 1 << 30, 16, kGridTuning).get_radices(), ElementsAre(16));
   EXPECT_THAT(choose_exchange_grid(600, 1 << 30, 600, kGridTuning).get_radices(),
               ElementsAre(25, 24));
+}
+
+TEST(ExchangeGridTest, SmallRoundHasFewPeersWhateverTheFactorsOfItsWidth) {
+  for (std::size_t node_count = 101; node_count <= 600; ++node_count) {
+    for (const std::uint32_t width : {node_count, node_count - 1, node_count / 2}) {
+      const ExchangeGrid grid = choose_exchange_grid(width, 0, node_count, kGridTuning);
+      EXPECT_THAT(grid.get_radices(), ::testing::Each(::testing::Le(7)))
+          << "node_count=" << node_count << " width=" << width;
+    }
+  }
 }
 
 TEST(ExchangeGridTest, ArrangesEachAvailableNodeOnceWithDriverFirst) {
