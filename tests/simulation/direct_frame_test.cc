@@ -77,6 +77,23 @@ TEST(DirectFrameTest, SurvivesTheCutOfALinkInUse) {
   EXPECT_GT(job.count_probes("engine.direct_frame"), 0);
 }
 
+TEST(DirectFrameTest, OneMarkerOfEachMemberHasTheFieldsForTheDriver) {
+  RunningJob job(create_grid_scenario());
+  std::map<std::pair<std::uint64_t, NodeId>, int> marker_counts;  // By round and sender.
+  hook_frames(job, FrameKind::kEndMarker, INT_MAX, [&](Message& message) {
+    std::string_view payload = message.payload;
+    take_trailer<SearchMessageType>(payload);
+    const auto trailer = take_trailer<FrameTrailer>(payload);
+    const auto summary =
+        parse_engine_message<wire::RoundSummary>(take_suffix(payload, trailer.summary_size));
+    if (!summary.disk_used_bytes().empty()) ++marker_counts[{trailer.round, message.sender}];
+    return MessageAction{};
+  });
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+  EXPECT_FALSE(marker_counts.empty());
+  for (const auto& [key, count] : marker_counts) EXPECT_EQ(count, 1) << "round=" << key.first;
+}
+
 TEST(DirectFrameTest, LongRoundsOfAMeshNeedFewAcknowledgementsAndPings) {
   Scenario scenario = create_long_job_scenario(24, 1);
   scenario.tuning.message_cost = 1;

@@ -156,28 +156,31 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
 
-// Each takes the route of a relayed run.
-std::map<Slot, wire::RoundSummary> RoundExchange::take_deliveries(
+// They take the route of a relayed run.
+std::map<Slot, wire::RoundSummary> RoundExchange::take_addressed_fields(
     std::size_t stage, wire::RoundSummary& summary) const {
+  const auto find_holder = [&](Slot destination) {
+    if (destination == slot_) return slot_;
+    const Slot hop = grid_.get_next_hop(slot_, destination);
+    return peers_.at(hop).stage == stage ? hop : slot_;
+  };
   std::map<Slot, wire::RoundSummary> summaries;
+  summaries[find_holder(0)] = take_driver_fields(summary);
   for (const std::uint64_t delivery : std::exchange(*summary.mutable_deliveries(), {})) {
     const Slot destination = get_delivery_destination(delivery);
     if (destination >= grid_.get_width()) {
       throw CorruptDataError(
           fmt::format("round={}: a delivery has destination={}", round_, destination));
     }
-    const Slot hop = destination == slot_ ? slot_ : grid_.get_next_hop(slot_, destination);
-    (hop != slot_ && peers_.at(hop).stage == stage ? summaries[hop] : summary)
-        .add_deliveries(delivery);
+    summaries[find_holder(destination)].add_deliveries(delivery);
   }
   return summaries;
 }
 
 void RoundExchange::send_summary(std::size_t stage, FrameKind kind, wire::RoundSummary& summary) {
-  const std::map<Slot, wire::RoundSummary> additions = take_deliveries(stage, summary);
-  SumList remaining_deliveries = std::exchange(*summary.mutable_deliveries(), {});
+  std::map<Slot, wire::RoundSummary> additions = take_addressed_fields(stage, summary);
   const std::string common_bytes = summary.SerializeAsString();
-  *summary.mutable_deliveries() = std::move(remaining_deliveries);
+  summary.MergeFrom(additions[slot_]);
   const AcknowledgementMode mode = kind != FrameKind::kEndMarker && defers_acknowledgements_
                                        ? AcknowledgementMode::kDeferred
                                        : choose_acknowledgement_mode(stage);
@@ -185,8 +188,7 @@ void RoundExchange::send_summary(std::size_t stage, FrameKind kind, wire::RoundS
     if (peer.stage != stage || !peer.is_receiver) continue;
     std::string bytes = common_bytes;
     // Concatenated messages parse as their merge.
-    if (const auto addition = additions.find(slot); addition != additions.end())
-      addition->second.AppendToString(&bytes);
+    additions[slot].AppendToString(&bytes);
     append_to_frame(bytes, peer.unsent_routed_runs);
     send_frame(peer, kind, bytes.size(), peer.is_measured ? AcknowledgementMode::kPrompt : mode);
   }

@@ -51,8 +51,8 @@ class RoundExchange {
   // Returns credit for received frames, to the stages whose relayed routed runs are leaving.
   void grant_credits();
 
-  // Sends the watermarks and markers that are due. Returns the merged reports, identical on all
-  // members, once the round has ended for this member.
+  // Sends the watermarks and markers that are due. Returns the merged reports once the round has
+  // ended for this member. They are identical on all members, except for the addressed fields.
   std::optional<wire::RoundSummary> advance_stages();
 
  private:
@@ -80,10 +80,11 @@ class RoundExchange {
   void relay_routed_runs(Slot destination, std::string_view routed_runs);
   void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
                   AcknowledgementMode mode = AcknowledgementMode::kPrompt);
-  // Moves the deliveries that leave in `stage` out of `summary`, and returns them by peer.
-  std::map<Slot, wire::RoundSummary> take_deliveries(std::size_t stage,
-                                                     wire::RoundSummary& summary) const;
-  // `summary` loses the deliveries that it sends.
+  // Moves the deliveries and the driver's fields out of `summary`, and returns them by the slot
+  // that holds them after `stage`.
+  std::map<Slot, wire::RoundSummary> take_addressed_fields(std::size_t stage,
+                                                           wire::RoundSummary& summary) const;
+  // `summary` loses the addressed fields that it sends.
   void send_summary(std::size_t stage, FrameKind kind, wire::RoundSummary& summary);
   void receive_direct_frame(NodeId sender, const Frame& frame);
   void update_seal(Slot slot);

@@ -153,6 +153,17 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
 }
 
+wire::RoundSummary take_driver_fields(wire::RoundSummary& summary) {
+  wire::RoundSummary fields;
+  fields.mutable_processor_percents()->Swap(summary.mutable_processor_percents());
+  fields.mutable_link_milliseconds()->Swap(summary.mutable_link_milliseconds());
+  fields.mutable_disk_capacity_bytes()->Swap(summary.mutable_disk_capacity_bytes());
+  fields.mutable_disk_used_bytes()->Swap(summary.mutable_disk_used_bytes());
+  fields.mutable_unit_prefixes()->Swap(summary.mutable_unit_prefixes());
+  fields.mutable_unit_microseconds()->Swap(summary.mutable_unit_microseconds());
+  return fields;
+}
+
 wire::RoundSummary extract_step_results(const wire::RoundSummary& summary) {
   wire::RoundSummary results;
   *results.mutable_counters() = summary.counters();

@@ -79,6 +79,10 @@ std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& 
 // Merges the report of later slots into `summary`.
 void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later);
 
+// Moves the fields that travel only to the driver out of `summary`. No SearchState or PartitionPlan
+// may depend on them.
+wire::RoundSummary take_driver_fields(wire::RoundSummary& summary);
+
 // Returns what the StepTasks of `summary` have found, and all its counters.
 wire::RoundSummary extract_step_results(const wire::RoundSummary& summary);
 
