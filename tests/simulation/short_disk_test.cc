@@ -31,7 +31,8 @@ TEST_P(ShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
   std::uint64_t start_count = 0;
   for (const std::size_t depth : {0, 35, 50, 65}) {
     SCOPED_TRACE(testing::Message() << "depth=" << depth);
-    RunningJob job(create_scenario(5, 24'000), 1);
+    // The members of a search of matrices have less even shares.
+    RunningJob job(create_scenario(5, GetParam() ? 30'000 : 24'000), 1);
     limit_node_disks(job, 2000);
     if (depth == 0) {
       ASSERT_EQ(job.verify_result(0).recoveries, 0) << "without a pause";
