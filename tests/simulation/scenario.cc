@@ -76,6 +76,8 @@ void draw_large_search_tuning(Random& random, SearchTuning& tuning) {
   tuning.max_old_output_bytes = draw_log_uniform(random, 16, 65'536);
   tuning.max_spare_snapshot_bytes = draw_log_uniform(random, 16, 4096);
   tuning.large_checkpoint_part_bytes = draw_log_uniform(random, 1, 4096);
+  tuning.max_log_queue_bytes = draw_log_uniform(random, 128, 65'536);
+  tuning.max_offered_entry_count = draw_log_uniform(random, 1, 16);
 }
 
 // Minorities lose their records in turn, while other faults hide the nodes that still have them.

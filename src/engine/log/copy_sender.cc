@@ -13,7 +13,6 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxTransferCount = 3;
-constexpr std::size_t kMaxOfferSize = 256;
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(500);
 constexpr Duration kRefusalDelay = std::chrono::seconds(10);
 
@@ -219,7 +218,8 @@ void CopySender::start_transfers() {
     for (const NodeId receiver : std::span(holder_ids).subspan(confirmed_count)) {
       const bool can_start =
           !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
-      if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
+      if (offers.contains(receiver) ? offers[receiver].size() < node_.tuning.max_offered_entry_count
+                                    : can_start)
         offers[receiver].push_back({entry, holder_ids});
     }
   }
@@ -351,6 +351,7 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
     return;
   }
 
+  if (!fragments.back().is_last) record_probe("engine.copy_entry_in_parts");
   transfer->sent_bytes += byte_count;
   const auto part = std::make_shared<wire::CopyPart>();
   part->set_sequence(transfer->reply_count + transfer->unanswered_parts.size());

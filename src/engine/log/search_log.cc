@@ -478,6 +478,7 @@ void SearchLog::update_checkpoints(const wire::SearchState& state, bool is_membe
   const bool has_new_checkpoints = read_state(state);
   const bool defers_copies = is_member && state.width() > node_.tuning.significant_share_divisor;
   const bool ends_deferral = std::exchange(defers_trace_copies_, defers_copies) && !defers_copies;
+  if (ends_deferral) record_probe("engine.end_trace_copy_deferral");
   if (std::exchange(has_new_snapshot_, false) || has_new_checkpoints || ends_deferral)
     apply_checkpoints();
 }

@@ -72,6 +72,10 @@ struct SearchTuning {
   // failure. See journal/logging-and-leaving.md.
   Duration machine_failure_interval = std::chrono::hours(7 * 24);
   std::uint32_t significant_share_divisor = 40;
+  // A log loses the output that exceeds this while it waits for the disk. It also bounds the
+  // batches of a write and the parts of a copy.
+  std::uint64_t max_log_queue_bytes = std::uint64_t{256} << 20;
+  std::size_t max_offered_entry_count = 256;  // In one transfer of copies.
   // A smaller log entry can stay in memory, and is freed on the event thread.
   std::uint64_t large_entry_bytes = std::uint64_t{4} << 20;
   // The copy of a smaller checkpoint does not wait for its write, or behind the sync that follows.

@@ -59,7 +59,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
   plan.hedge_bytes = 2 * plan.frame_size;
   plan.queue_bytes = std::min(available / 32, 1024 * tuning.max_frame_size);
-  plan.log_queue_bytes = std::min(available / 24, 256 * kMebibyte);
+  plan.log_queue_bytes = std::min(available / 24, tuning.max_log_queue_bytes);
 
   plan.task_buffer_bytes = std::max<std::uint64_t>(
       std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes)), 1);
