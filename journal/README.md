@@ -118,7 +118,7 @@ its test. [The first](bugs/ans-1-mixed-attempts.md) is the worst: two attempts o
 
 | entry | content |
 | --- | --- |
-| [After 0.5.0](figures-after-0.5.0.md) | The cost of the fixes |
+| After 0.5.0 on [one machine](figures-after-0.5.0.md) and on [clusters](figures-after-0.5.0-cluster.md) | The cost of the fixes, and where the time of a deep tray goes |
 | 0.5.0 on [one machine](figures-0.5.0.md) and on [clusters](figures-0.5.0-cluster.md) | Targets, limits, and where the time goes |
 | [0.4.1](figures-0.4.1.md) | Its cost against 0.4.0 |
 | 0.4.0 on [a cluster](figures-0.4.0-cluster.md) | Targets, predictions and misses |
