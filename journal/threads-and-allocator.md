@@ -62,3 +62,37 @@ thin search takes thousands of steps in a row; evicting the least recently used 
 ## Returning free pages
 
 Above 75% of `--memory`, a node returns the allocator's free pages every 50 ms, and evicts as much resident memory as no reservation explains.
+
+## Huge pages for a sole compute thread
+
+Three earlier profiles gained 4 to 7% from `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which a program cannot set for itself. A node with one compute thread has
+only the main arena, so it can advise that heap directly. It does so from `--memory 1GiB` on, and only while it computes and uses under half of its memory:
+the kernel would otherwise fill the pages that `malloc_trim` has returned. The heap then grows by 32 MiB, and the memory monitor's timer advises each new part.
+
+Both programs ran at the same time on one core, twice, with `solve --threads 1`:
+
+| | user + system CPU, s | page faults | peak MiB |
+| --- | --- | --- | --- |
+| `sliding-step-2g` | 26.3 → 25.4, 27.5 → 26.6 | 84,000 → 13,000 | 338 → 340 |
+| `sliding-piece-150m` as positions | 11.7 → 11.7, 12.7 → 12.7 | 11,300 → 4,000 | 59 → 60 |
+
+On one-core virtual machines, clearing fresh pages took 7% of the busy time of `stairwell-piece`. Much of that is probably the host's fault on
+the first touch, which a huge page in the guest need not avoid. The change was not measured by itself there.
+
+- **Wrong guess: buffers that are freed and faulted in again every round.** With 2, 4 and 36 members, the faults were about as many as the pages of the peak, or fewer.
+- **The allocator** takes 6.6% of a member's CPU time among 36. mimalloc 2.0 takes 4.1%, but adds as much in the kernel, with four times the faults. A larger thread cache leaves 5.2%.
+
+## The tunnel beside a busy thread
+
+A busy core triples a round because the scheduler divides it between sessions (autogroups) first. The tunnel gets half, whatever the priorities
+within the node, and then waits for a tick of 4 ms. Two cores, each with a TUN relay that spent 40 µs per packet, exchanged bursts of 20 messages:
+
+| busy thread | mean round trip, ms |
+| --- | --: |
+| None | 2.7 |
+| `SCHED_BATCH`, nice +5, as in the product | 6.4 |
+| A slice of 0.1 or 100 ms, `SCHED_IDLE`, nice 19, or other slices of the event thread | 6.0 to 6.7 |
+| Its session at nice 3, 5, 10 (`/proc/self/autogroup`) | 5.0, 4.0, 3.1 |
+
+The last setting gained nothing on 499 machines: 17.1 s against 16.7 and 15.5. A round there waits for machines that the hypervisor pauses, and only 18 to 35 ms follow the last report.
+It would also affect the other processes of the session, so the priorities stay. Pausing the compute thread by a signal after each write did not shorten the relay's waits.

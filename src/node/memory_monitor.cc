@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <charconv>
+#include <utility>
 
 #include "base/allocation_meter.h"
 #include "base/memory_reserve.h"
@@ -19,6 +20,7 @@ constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
 constexpr Duration kChargedReleaseInterval = std::chrono::seconds(1);
 constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
+constexpr std::uint64_t kMinHugePageLimitBytes = std::uint64_t{1} << 30;
 
 std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -92,6 +94,7 @@ void MemoryMonitor::check_pressure() {
   restore_memory_reserve(reserve_mebibytes << 18);
   const std::uint64_t resident_bytes = get_process_usage().resident_bytes;
   const std::uint64_t percent = 100 * resident_bytes / environment_.memory_limit_bytes;
+  update_huge_pages(percent);
   const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval
                                                              : kHighUsageCheckInterval] {
     pressure_timer_ = environment_.clock->start_timer(interval, [this] { check_pressure(); });
@@ -111,6 +114,16 @@ void MemoryMonitor::check_pressure() {
     return;
   }
   schedule_check();
+}
+
+void MemoryMonitor::update_huge_pages(std::uint64_t resident_percent) {
+  if (compute_executor_.get_thread_count() > 1 ||
+      environment_.memory_limit_bytes < kMinHugePageLimitBytes || get_address_space_limit())
+    return;
+  const bool is_busy = std::exchange(checked_task_count_, compute_executor_.get_completed_count()) <
+                       compute_executor_.get_submitted_count();
+  const bool is_enabled = is_busy && resident_percent < 50;
+  if (std::exchange(has_huge_pages_, is_enabled) || is_enabled) set_huge_heap_pages(is_enabled);
 }
 
 void MemoryMonitor::relieve_pressure() {

@@ -18,6 +18,8 @@ class MemoryMonitor {
 
  private:
   void check_pressure();
+  // Gives a sole compute thread a heap of huge pages, while it is busy and has ample memory.
+  void update_huge_pages(std::uint64_t resident_percent);
   // Runs on the file thread.
   void relieve_pressure();
   [[nodiscard]] std::uint64_t measure_unreserved_bytes(std::uint64_t resident_bytes) const;
@@ -31,6 +33,8 @@ class MemoryMonitor {
   std::unique_ptr<Timer> idle_timer_;
   TimePoint next_release_time_;  // Of free pages, while unreserved_memory_ is not empty.
   std::unique_ptr<Timer> pressure_timer_;
+  std::uint64_t checked_task_count_ = 0;  // The completed compute tasks at the last check.
+  bool has_huge_pages_ = false;
 };
 
 }  // namespace neroli

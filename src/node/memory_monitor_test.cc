@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <fstream>
+#include <future>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "node/asio_clock.h"
@@ -12,6 +15,48 @@
 
 namespace neroli {
 namespace {
+
+// Returns true if a part of the heap has the advice MADV_HUGEPAGE.
+bool has_huge_heap_pages() {
+  std::ifstream mappings("/proc/self/smaps");
+  bool is_heap = false;
+  for (std::string line; std::getline(mappings, line);) {
+    is_heap = is_heap || line.ends_with("[heap]");
+    if (line.starts_with("VmFlags:") && std::exchange(is_heap, false) &&
+        line.find(" hg") != std::string::npos)
+      return true;
+  }
+  return false;
+}
+
+TEST(MemoryMonitorTest, GivesTheHeapHugePagesOnlyWhileTheComputeThreadIsBusy) {
+  constexpr std::size_t kBlockBytes = std::size_t{16} << 10;
+  set_huge_heap_pages(false);
+  const std::vector<std::string> blocks((mallinfo2().fordblks / kBlockBytes) + 256,
+                                        std::string(kBlockBytes, 'x'));
+  set_huge_heap_pages(true);
+  if (!has_huge_heap_pages()) GTEST_SKIP() << "this allocator or system has no huge pages";
+  set_huge_heap_pages(false);
+
+  boost::asio::io_context io_context;
+  const auto work_guard = make_work_guard(io_context);
+  const auto clock = create_asio_clock(io_context);
+  ThreadPool executor(io_context, 1, ThreadPriority::kNormal, "compute");
+  Environment environment;
+  environment.clock = clock.get();
+  environment.file_executor = &executor;
+  environment.memory_limit_bytes = std::uint64_t{8} << 30;
+  const MemoryMonitor monitor(environment, executor);
+  EXPECT_FALSE(has_huge_heap_pages());
+  const auto run_step = [&] { run_handlers(io_context); };
+
+  std::promise<void> task_end;
+  executor.submit_work([future = task_end.get_future().share()] { future.wait(); }, nullptr);
+  EXPECT_TRUE(run_until(run_step, has_huge_heap_pages));
+  task_end.set_value();
+  EXPECT_TRUE(run_until(run_step, [] { return !has_huge_heap_pages(); }));
+  executor.stop_threads();
+}
 
 TEST(MemoryMonitorTest, DropsItsChargeForFreedMemoryBelowThePressureThreshold) {
   constexpr std::size_t kMebibyte = std::size_t{1} << 20;

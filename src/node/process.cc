@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -40,6 +41,12 @@ void set_thread_scheduling(std::uint32_t policy, int nice_increment,
   attributes.nice = getpriority(PRIO_PROCESS, 0) + nice_increment;
   attributes.time_slice_nanoseconds = time_slice_nanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// Returns the end of the main arena's heap, rounded down to a page.
+char* get_heap_end() {
+  char* const end = static_cast<char*>(sbrk(0));
+  return end - (reinterpret_cast<std::uintptr_t>(end) % getpagesize());
 }
 
 void configure_allocator() {
@@ -102,6 +109,16 @@ void minimize_allocator_overhead() {
 
 void share_allocator_arena() {
   mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
+void set_huge_heap_pages(bool is_enabled) {
+  static char* const kBegin = get_heap_end();
+  if (is_enabled) {
+    mallopt(M_TRIM_THRESHOLD, 64 << 20);  // NOLINT(concurrency-mt-unsafe)
+    mallopt(M_TOP_PAD, 32 << 20);         // NOLINT(concurrency-mt-unsafe)
+  }
+  if (const char* const end = get_heap_end(); end > kBegin)
+    madvise(kBegin, end - kBegin, is_enabled ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
 }
 
 void release_free_memory() { malloc_trim(0); }

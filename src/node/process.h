@@ -27,6 +27,10 @@ void minimize_allocator_overhead();
 // threads, and the arena of each would otherwise grow to hold all runs.
 void share_allocator_arena();
 
+// Sets whether the shared arena's heap may get huge pages. While it may, the kernel also makes free
+// pages resident again. The call does not cover the heap's later growth, but makes that rare.
+void set_huge_heap_pages(bool is_enabled);
+
 // Returns the allocator's free pages to the system. It can take long.
 void release_free_memory();
 
