@@ -337,7 +337,8 @@ void AttemptMember::read_step_cache() {
   if ((is_step_cached(state, state.step()) || is_long || cache.has_results()) &&
       state.action() == wire::ROUND_ACTION_STEP && state.suspension() != wire::SUSPENSION_BARRIER &&
       !table_->is_single_task_round()) {
-    table_->set_cached_results(cache.begin_step(table_->create_snapshot().value()));
+    table_->set_cached_results(cache.begin_step(
+        table_->create_snapshot().value(), /*has_lookahead=*/lookahead_round_ == state.round()));
   } else {
     cache.discard_results();
   }

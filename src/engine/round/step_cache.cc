@@ -95,10 +95,10 @@ bool StepCache::adopt_seeds(const RunTable& runs) {
   return true;
 }
 
-StepResults StepCache::begin_step(const LogEntry& snapshot) {
+StepResults StepCache::begin_step(const LogEntry& snapshot, bool has_lookahead) {
   const wire::EntryHeader& header = snapshot.header;
   const RunTable& runs = snapshot.content.runs;
-  if (!has_results() || header.step() != header_.step() ||
+  if (!has_results() || has_lookahead || header.step() != header_.step() ||
       header.history_id() != header_.history_id() ||
       !subtract_intervals(results_.intervals, decode_intervals(header.covered())).empty() ||
       !(has_same_input(runs) || adopt_seeds(runs)))

@@ -29,8 +29,9 @@ struct StepResults {
 class StepCache {
  public:
   // Starts the step whose input on this node is `snapshot`, and returns its earlier results, if
-  // they are of that input. From then on, the next two methods ignore every other attempt.
-  StepResults begin_step(const LogEntry& snapshot);
+  // they are of that input. From then on, the next two methods ignore every other attempt. With
+  // `has_lookahead`, it returns none: a concurrent attempt can have cached the same intervals.
+  StepResults begin_step(const LogEntry& snapshot, bool has_lookahead);
   void add_task(std::uint64_t attempt_id, const StepTask& task, const TaskResult& result);
   // Drops the results, which the ended round has reported.
   void end_step(std::uint64_t attempt_id);

@@ -99,7 +99,7 @@ TEST_F(StepCutSnapshotTest, CacheAdoptsSeedsOnlyIfTheyReplaceAllInputOfItsTasks)
     *snapshot.header.mutable_covered() = encode_intervals({{0, 29}});
     snapshot.content.runs[kPreviousRole] = {add_records({3})};
     StepCache cache;
-    cache.begin_step(snapshot);
+    cache.begin_step(snapshot, /*has_lookahead=*/false);
     TaskResult result;
     result.local_runs[kPreviousRole] = {add_records({4})};
     cache.add_task(0, {{{0, 9}}, {}}, result);
@@ -107,7 +107,7 @@ TEST_F(StepCutSnapshotTest, CacheAdoptsSeedsOnlyIfTheyReplaceAllInputOfItsTasks)
     runs[kPrivateRole] = std::exchange(runs[kPreviousRole], {});
     runs[kCandidateRole] = result.local_runs[kPreviousRole];
     runs[kOlderRole] = {add_records(older_prefixes)};
-    return cache.begin_step(snapshot);
+    return cache.begin_step(snapshot, /*has_lookahead=*/false);
   };
   const StepResults results = resume_step({21});
   EXPECT_EQ(results.intervals, (IntervalSet{{0, 9}}));
@@ -121,11 +121,11 @@ TEST_F(StepCutSnapshotTest, CacheDiscardsTheResultsOfAnotherStepOrHistory) {
     *snapshot.header.mutable_covered() = encode_intervals({{0, 29}});
     snapshot.content.runs[kPreviousRole] = {add_records({3})};
     StepCache cache;
-    cache.begin_step(snapshot);
+    cache.begin_step(snapshot, /*has_lookahead=*/false);
     cache.add_task(0, {{{0, 9}}, {}}, TaskResult());
     snapshot.header.set_step(step);
     snapshot.header.set_history_id(history_id);
-    return cache.begin_step(snapshot).intervals;
+    return cache.begin_step(snapshot, /*has_lookahead=*/false).intervals;
   };
   EXPECT_EQ(resume_step(0, 0), (IntervalSet{{0, 9}}));
   EXPECT_EQ(resume_step(1, 0), IntervalSet());
