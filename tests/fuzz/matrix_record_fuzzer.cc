@@ -37,7 +37,7 @@ std::shared_ptr<const Representation> create_tray_representation() {
 }
 
 void step_payload(const Representation& representation, KeyWord band, std::string_view payload) {
-  // Products for the second owner are pruned.
+  // Products for the second owner are pruned, and written as gaps.
   const PartitionMap partition_map{{0, band + 1}, {0, 1}};
   Run run;
   run.append_chunk({band, band}, payload, {1, 0});

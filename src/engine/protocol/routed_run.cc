@@ -5,13 +5,14 @@
 #include <utility>
 #include <vector>
 
-#include "engine/protocol/bit_set_compression.h"
+#include "engine/protocol/byte_compression.h"
 
 namespace neroli {
 
 namespace {
 
-constexpr std::size_t kMinUncompressedSize = 512;
+// Building and reading the Huffman table of fewer bytes takes longer than sending the saved ones.
+constexpr std::size_t kMinUncompressedSize = 1536;
 constexpr std::size_t kMaxCompressedGroupSize = std::size_t{1} << 20;
 // A group can be one record.
 constexpr std::size_t kMaxUncompressedSize = std::size_t{64} << 20;
@@ -41,11 +42,10 @@ void compress_routed_runs(Slot destination, std::string& routed_runs) {
     groups.push_back(take_routed_runs(rest, kMaxCompressedGroupSize));
   std::string compressed_runs;
   for (const std::string_view group : groups | std::views::reverse) {
-    const std::string content = compress_bit_sets(group);
-    compressed_runs.reserve(compressed_runs.size() + content.size() + sizeof(RoutedRunTrailer));
-    compressed_runs += content;
+    const std::size_t start = compressed_runs.size();
+    compress_bytes(group, compressed_runs);
     append_trailer(compressed_runs,
-                   RoutedRunTrailer{static_cast<std::uint32_t>(content.size()),
+                   RoutedRunTrailer{static_cast<std::uint32_t>(compressed_runs.size() - start),
                                     static_cast<std::uint16_t>(destination), kCompressedRole});
   }
   compressed_runs.shrink_to_fit();
@@ -55,7 +55,7 @@ void compress_routed_runs(Slot destination, std::string& routed_runs) {
 void unpack_routed_run(const RoutedRunTrailer& trailer, std::string_view content,
                        const RoutedRunHandler& handle_routed_run) {
   if (trailer.role != kCompressedRole) return handle_routed_run(trailer, content);
-  const std::string routed_runs = decompress_bit_sets(content, kMaxUncompressedSize);
+  const std::string routed_runs = decompress_bytes(content, kMaxUncompressedSize);
   visit_routed_runs(routed_runs,
                     [&](const RoutedRunTrailer& inner_trailer, std::string_view inner_content) {
                       if (inner_trailer.role == kCompressedRole)

@@ -24,7 +24,7 @@ inline constexpr RoutedRunTag kDirectTotalTag = ~0U;     // See DirectExchange.
 // The role of a routed run that holds the EntryHeader of a copy instead of a run.
 inline constexpr std::uint16_t kHeaderRole = kRunRoles.size();
 // The role of a routed run that holds other routed runs for its destination, as the result of
-// compress_bit_sets.
+// compress_bytes.
 inline constexpr std::uint16_t kCompressedRole = 0xffff;
 
 // A routed run is one serialized run on its way to another slot, followed by this trailer.

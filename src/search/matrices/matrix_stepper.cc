@@ -55,10 +55,13 @@ class MatrixStepper final : public DepthStepper {
       write_successors(task, nullptr);
       drain_excess_output(task);
     });
-    SuccessorBuffer::BatchMerger merger;
+    const SuccessorBuffer::BatchMerger merger =
+        std::bind_front(&MatrixStepper::merge_batches, this);
     if (shrinks_records && !input.intervals.empty()) {
-      merger = std::bind_front(&MatrixStepper::merge_batches, this, input.partition_map,
-                               input.partition_map->find_owner(input.intervals.front().first));
+      const PartitionMap& map = *input.partition_map;
+      task.is_sent = [&map, owner = map.find_owner(input.intervals.front().first)](BandIndex band) {
+        return map.find_owner(band) != owner;
+      };
     }
     RoleArray<std::span<const RecordView>> unread_records;
     for (const RunRole role : kMatrixInputRoles) {
@@ -112,6 +115,7 @@ class MatrixStepper final : public DepthStepper {
     RecordWriter row_writer = create_writer(kPreviousRole);
     RecordWriter goal_writer = create_writer(kGoalRole);
     RecordWriter candidate_writer = create_writer(kCandidateRole);
+    SuccessorBuffer::BandPredicate is_sent;  // Empty unless sent records are to be shrunk.
     std::uint64_t undrained_bytes = 0;
     std::optional<Position> smallest_goal;
   };
@@ -136,15 +140,12 @@ class MatrixStepper final : public DepthStepper {
   }
 
   // Pruning takes two transpositions, which only the bytes of many sent products repay.
-  static bool should_prune(const Band& band, const StepInput& input) {
-    constexpr std::size_t kMaxTargetsPerRemoteTarget = 4;
-    if (band.tables->commuting_moves == std::array<ByParity, 2>{}) return false;
-    const std::uint32_t owner = input.partition_map->find_owner(band.index);
-    const std::vector<BandIndex>& targets = band.tables->target_bands;
-    const std::size_t remote_count = std::ranges::count_if(targets, [&](BandIndex target) {
-      return input.partition_map->find_owner(target) != owner;
-    });
-    return kMaxTargetsPerRemoteTarget * remote_count >= targets.size();
+  static bool should_prune(const BandTables& tables, const Task& task) {
+    constexpr std::size_t kMaxTargetsPerSentTarget = 4;
+    if (!task.is_sent || tables.commuting_moves == std::array<ByParity, 2>{}) return false;
+    const std::size_t sent_count =
+        std::ranges::count_if(tables.target_bands, std::cref(task.is_sent));
+    return kMaxTargetsPerSentTarget * sent_count >= tables.target_bands.size();
   }
 
   void prepare_tables(const StepInput& input) {
@@ -275,7 +276,7 @@ class MatrixStepper final : public DepthStepper {
 
   void visit_band(const Band& band, Task& task) {
     distribute_records(band, task);
-    const bool is_pruned = should_prune(band, task.input);
+    const bool is_pruned = should_prune(*band.tables, task);
     MatrixIndex matrix = band.index * kMatricesPerBand;
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
@@ -333,13 +334,11 @@ class MatrixStepper final : public DepthStepper {
   }
 
   // Merging saves a fifth of the bytes. That repays a pass over the matrix only if they are sent.
-  std::optional<PanelRecord> merge_batches(const PartitionMap* map, std::uint32_t local_owner,
-                                           MatrixIndex matrix, std::span<const PanelRecord> batches,
+  std::optional<PanelRecord> merge_batches(MatrixIndex matrix, std::span<const PanelRecord> batches,
                                            std::size_t panel_count) {
     constexpr std::size_t kMinPanelCount = 64;
     constexpr std::size_t kMaxAreaPerPanel = 64;
-    if (panel_count < kMinPanelCount || map->find_owner(matrix / kMatricesPerBand) == local_owner)
-      return std::nullopt;
+    if (panel_count < kMinPanelCount) return std::nullopt;
     const MatrixLayout layout = plan_.find_band(matrix / kMatricesPerBand).get_layout();
     if (layout.get_end_index(kSuffixSide) > kMaxAreaPerPanel * panel_count) return std::nullopt;
     return merge_records(layout, batches, scratch_);
@@ -347,7 +346,7 @@ class MatrixStepper final : public DepthStepper {
 
   void write_successors(Task& task, const SuccessorBuffer::BatchMerger& merger) {
     task.output.successor_count += successors_.get_panel_count();
-    task.undrained_bytes += successors_.write_records(task.candidate_writer, merger);
+    task.undrained_bytes += successors_.write_records(task.candidate_writer, task.is_sent, merger);
     charge_excess_memory();
   }
 

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "search/matrices/gap_codec.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/matrices/record_codec.cc"
@@ -168,19 +169,21 @@ HWY_EXPORT(unpack_arrays);
 namespace {
 
 // The first value of a payload: its panel count * kMatricesPerBand, plus its index in its band,
-// plus any kArrivalFlag.
+// plus any kArrivalFlag. With kGapFlag, it counts positions instead of panels.
 using RecordTag = std::uint32_t;
+constexpr RecordTag kGapFlag = 1U << 30;
 
-std::size_t get_panel_count(RecordTag tag) { return (tag & ~kArrivalFlag) / kMatricesPerBand; }
+RecordTag create_record_tag(MatrixIndex matrix, std::size_t count) {
+  return (count * kMatricesPerBand) + (matrix % kMatricesPerBand) + (matrix & kArrivalFlag);
+}
+
+std::size_t get_tag_count(RecordTag tag) { return tag % kGapFlag / kMatricesPerBand; }
 
 RecordTag read_record_tag(std::string_view payload) {
   const RecordTag tag =
       payload.size() > sizeof(RecordTag) ? load_unaligned<RecordTag>(payload.data()) : 0;
-  const std::size_t panel_count = get_panel_count(tag);
-  if (panel_count == 0) {
-    throw CorruptDataError(
-        fmt::format("a record of {} bytes has panel_count={}", payload.size(), panel_count));
-  }
+  if (get_tag_count(tag) == 0)
+    throw CorruptDataError(fmt::format("a record of {} bytes has no panel", payload.size()));
   return tag;
 }
 
@@ -197,17 +200,31 @@ bool has_arrival_flag(std::string_view payload) {
 std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer) {
   const std::size_t value_count = record.headers.size() + record.words.size();
   std::uint32_t* const tag = buffer.reserve_words(value_count + (value_count / 8));
-  *tag = (record.headers.size() * kMatricesPerBand) + (matrix % kMatricesPerBand) +
-         (matrix & kArrivalFlag);
+  *tag = create_record_tag(matrix, record.headers.size());
   const std::uint8_t* const end =
       HWY_DYNAMIC_DISPATCH(pack_arrays)(record, reinterpret_cast<std::uint8_t*>(tag + 1));
   return {reinterpret_cast<const char*>(tag), reinterpret_cast<const char*>(end)};
 }
 
+std::string_view pack_sent_record(MatrixIndex matrix, const PanelRecord& record,
+                                  WordArray& buffer) {
+  // Gaps cost time per position, and the reader's buffer has two words for each.
+  constexpr std::size_t kMaxPositionsPerWord = 6;
+  constexpr std::size_t kMaxPositionCount = 1 << 19;
+  const std::size_t position_count = count_record_positions(record);
+  if (position_count > std::min(kMaxPositionsPerWord * record.words.size(), kMaxPositionCount))
+    return pack_record(matrix, record, buffer);
+  std::uint32_t* const tag = buffer.reserve_words(1 + bound_gap_words(record, position_count));
+  *tag = create_record_tag(matrix, position_count) + kGapFlag;
+  const std::uint8_t* const end = write_gaps(record, position_count, tag + 1);
+  return {reinterpret_cast<const char*>(tag), reinterpret_cast<const char*>(end)};
+}
+
 PanelRecord unpack_record(std::string_view payload, RecordBuffer& buffer, PanelRange range) {
-  const std::size_t panel_count = get_panel_count(read_record_tag(payload));
-  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(panel_count, payload.substr(sizeof(RecordTag)), range,
-                                             buffer);
+  const RecordTag tag = read_record_tag(payload);
+  payload.remove_prefix(sizeof(tag));
+  if ((tag & kGapFlag) != 0) return read_gaps(payload, get_tag_count(tag), range, buffer);
+  return HWY_DYNAMIC_DISPATCH(unpack_arrays)(get_tag_count(tag), payload, range, buffer);
 }
 
 }  // namespace neroli

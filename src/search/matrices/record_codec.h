@@ -14,6 +14,10 @@ namespace neroli {
 // Precondition: `record` has a panel.
 std::string_view pack_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer);
 
+// The same, for a record that is to be compressed: it has the gap form if that is smaller then.
+// Its panels can be joined differently after unpack_record. Precondition: it has no zero word.
+std::string_view pack_sent_record(MatrixIndex matrix, const PanelRecord& record, WordArray& buffer);
+
 // Returns the index of the payload's matrix in its band. Throws CorruptDataError.
 MatrixIndex read_index_in_band(std::string_view payload);
 

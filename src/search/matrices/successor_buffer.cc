@@ -34,7 +34,8 @@ PanelRecord SuccessorBuffer::concatenate_batches() {
   return {{joined_.headers.get_words(), header_count}, {joined_.words.get_words(), word_count}};
 }
 
-std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BatchMerger& merge_batches) {
+std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BandPredicate& is_sent,
+                                           const BatchMerger& merge_batches) {
   constexpr std::size_t kPrefetchDistance = 4;
   constexpr std::size_t kPrefetchedLineCount = 6;
   const std::span<const KeyWord> keys = sorter_.sort_unique_keys(batch_keys_);
@@ -53,10 +54,12 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BatchMerg
       }
       panel_count += matrix_batches_.emplace_back(get_batch(keys[index])).headers.size();
     }
+    const bool is_record_sent = is_sent && is_sent(matrix / kMatricesPerBand);
     const std::optional<PanelRecord> merged =
-        merge_batches ? merge_batches(matrix, matrix_batches_, panel_count) : std::nullopt;
-    const std::string_view payload =
-        pack_record(std::rotr(record_key, 1), merged ? *merged : concatenate_batches(), payload_);
+        is_record_sent && merge_batches ? merge_batches(matrix, matrix_batches_, panel_count)
+                                        : std::nullopt;
+    const std::string_view payload = (is_record_sent ? pack_sent_record : pack_record)(
+        std::rotr(record_key, 1), merged ? *merged : concatenate_batches(), payload_);
     writer.append_record(matrix / kMatricesPerBand, payload);
     byte_count += payload.size();
   }

@@ -64,9 +64,13 @@ class SuccessorBuffer {
   using BatchMerger = std::function<std::optional<PanelRecord>(
       MatrixIndex matrix, std::span<const PanelRecord> batches, std::size_t panel_count)>;
 
+  using BandPredicate = std::function<bool(BandIndex band)>;
+
   // Writes one record per matrix and flag, finishes the writer's runs and empties the buffer.
-  // Returns the size of the payloads. `merge_batches` can be empty.
-  std::size_t write_records(RecordWriter& writer, const BatchMerger& merge_batches);
+  // Returns the size of the payloads. Only those of the bands that pass `is_sent` are merged, and
+  // packed for compression. Both functions can be empty.
+  std::size_t write_records(RecordWriter& writer, const BandPredicate& is_sent,
+                            const BatchMerger& merge_batches);
 
  private:
   // A batch starts where the one before it ends. Batch 0 is empty.
