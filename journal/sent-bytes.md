@@ -56,3 +56,31 @@ Measured in the scalar program, and not built:
 | The same with indirect moves; an upper bound | 10%, 9% |
 | Moves between strips are not pruned, and disable no mark. | 0%, 4% |
 | The same for rare crossings | Worse |
+
+## Coding
+
+A sent word has under two bits set, so the arrays of a record spend most of their bytes on headers and bitmaps. These are bits per sent position, for pruned products, with records' and runs' overheads.
+
+| coding | `stairwell-piece` | `sliding-piece-2g` | `sliding-step-2g` | `tiles-2x7-44g` |
+| --- | --: | --: | --: | --: |
+| Arrays; Zstandard by density classes (0.5.0) | 7.9 | 10.7 | 10.9 | 4.9 |
+| Arrays; Zstandard per array; relative to the first row, on earlier samples | -11% | -11% | -9% | |
+| Gaps; a class of 4 bits and raw bits, without Zstandard | 8.0 | 9.7 | 9.6 | |
+| The same within the columns that 512 positions use | 7.2 | 9.3 | 9.0 | |
+| Gaps as bytes; Huffman only | 7.8 | 9.6 | 9.6 | 6.2 |
+| The same within the used columns | 6.8 | 9.0 | 9.0 | |
+| Gaps as bytes; density classes and matches | 6.8 | 9.5 | 9.6 | 4.3 |
+| **Gaps as bytes; matches** | **6.2** | **9.4** | **9.6** | **3.8** |
+| The same within the used columns | 6.3 | 8.9 | 9.0 | |
+
+**Wrong guess: only the entropy of gaps matters.** In `stairwell-piece`, a fifth of the sent positions are in a panel that repeats an earlier one, so a code without matches gains nothing there.
+Density classes separate such repetitions, and were deleted; a snapshot's arrays grow by about 3%. The sample that chooses the level misses some matches, which makes the 6.2 into 6.6.
+
+| ns per sent position of `stairwell-piece`, with AVX2 | pack | compress | decompress | unpack |
+| --- | --: | --: | --: | --: |
+| Arrays | 0.4 | 7.4 | 2.2 | 0.4 |
+| Gaps, scalar | 5.8 | 5.9 | 1.8 | 8.7 |
+| **Gaps, with vectors** | **3.2** | **5.5** | **1.7** | **2.4** |
+
+So the bytes fall by 10 to 24%, for 0 to 2 ns per sent position. Pieces under 1.5 KiB are no longer compressed; that limit was 512 bytes.
+Merging the products of all of a member's bands would save a further 10% of `stairwell-piece`, but one band of a wide depth already fills the cache. It was not built.
