@@ -129,6 +129,14 @@ CONFIGURATIONS = {
     ],
     "external_holders": ["", "OMIT_ENTRY", "OMIT_FILE_LIST", "OMIT_GRANTS_DURING_POLL"],
     "seed_snapshot": ["", "OMIT_SEPARATE_ROLE", "OMIT_OLDER_DEPTH", "OMIT_FILTER_OF_PARTIAL_RUNS"],
+    "drain": [
+        "",
+        "OMIT_EARLIER_ROUND_OF_COPIES",
+        "OMIT_OPEN_TRACE_ENTRY",
+        "OMIT_EMPTY_OUTPUT_MAP",
+        "OMIT_NEW_CHECKPOINT",
+        "OMIT_QUERY_BEFORE_RELEASE",
+    ],
     "interrupted_step": [
         "",
         "OMIT_RESTRICTION_OF_TASKS",

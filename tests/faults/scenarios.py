@@ -525,7 +525,11 @@ def restart_each_node(large: LargeJob) -> None:
 def stop_minority(large: LargeJob) -> None:
     large.wait_for_fraction(0.2)
     large.cluster.kill_nodes(large.choose_largest_minority(), signal.SIGTERM)
-    large.require_resumption(max_repeated_share=0)
+    large.wait_for_end()
+    large.check_repeated_work(max_repeated_share=0)
+    pattern = f"job {large.job['id']}: (resuming at depth|node .* has left the search)"
+    if not large.cluster.find_log_lines(pattern):
+        raise ScenarioError("no member has left the search")
 
 
 def stop_node_during_fault(large: LargeJob, fault: str) -> None:

@@ -91,7 +91,9 @@ TEST_P(MemoryPressureTest, ReplayCanReadAPartlyWrittenEntry) {
 }
 
 TEST_P(MemoryPressureTest, HandoverAfterAnEvictionRepeatsNothing) {
-  RunningJob job(create_parameter_scenario(512), kEarlyDepth);
+  Scenario scenario = create_parameter_scenario(512);
+  scenario.tuning.drain_timeout = {};
+  RunningJob job(scenario, kEarlyDepth);
   ASSERT_TRUE(wait_for_probe(job, "engine.evict_kept_snapshot"));
   job.cluster.get_service(2).hand_over_searches(
       [&job] { job.simulator.schedule_action({}, [&job] { job.simulator.crash_node(2); }); });

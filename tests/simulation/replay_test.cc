@@ -659,21 +659,28 @@ TEST(PlannedStopTest, NodesThatStayDownTakeNoWorkWithThem) {
 }
 
 TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
-  RunningJob job(create_long_job_scenario(9, 1), 50);
-  for (NodeId first_id = 0; first_id < 9; first_id += 3) {
-    const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
-    stop_nodes(job, batch);
-    for (const NodeId node_id : batch) job.simulator.start_node(node_id);
-    job.simulator.run_for(5s);
+  for (const bool drains : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "drains=" << drains);
+    Scenario scenario = create_long_job_scenario(9, 1);
+    if (!drains) scenario.tuning.drain_timeout = {};
+    RunningJob job(scenario, 50);
+    for (NodeId first_id = 0; first_id < 9; first_id += 3) {
+      const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
+      stop_nodes(job, batch);
+      for (const NodeId node_id : batch) job.simulator.start_node(node_id);
+      job.simulator.run_for(5s);
+    }
+    const SearchStatistics statistics = job.verify_result(0);
+    EXPECT_GE(job.count_probes(drains ? "engine.remove_member" : "engine.handover"), 3);
+    EXPECT_EQ(statistics.recoveries, 0);
+    EXPECT_EQ(get_repeated_share(statistics), 0);
   }
-  const SearchStatistics statistics = job.verify_result(0);
-  EXPECT_GE(job.count_probes("engine.handover"), 3);
-  EXPECT_EQ(statistics.recoveries, 0);
-  EXPECT_EQ(get_repeated_share(statistics), 0);
 }
 
 TEST(PlannedStopTest, InterruptedHandoverCopiesTheTraceEntriesAgain) {
-  RunningJob job(create_long_job_scenario(5, 1), 60);
+  Scenario scenario = create_long_job_scenario(5, 1);
+  scenario.tuning.drain_timeout = {};
+  RunningJob job(scenario, 60);
   for (const NodeId node_id : {3, 4}) job.cluster.get_service(node_id).hand_over_searches([] {});
   ASSERT_TRUE(
       job.simulator.run_until([&] { return job.count_probes("engine.start_replay") > 0; }, 60s));

@@ -87,9 +87,10 @@ void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary
         index < summary.retained_shares_size() ? summary.retained_shares(index) : 0;
     const std::int64_t target_share =
         partition_plan.target_shares[slot] * next.total_share / kWholeShare;
-    deficits[slot] = target_share - share;
+    deficits[slot] = partition_plan.target_shares[slot] == 0
+                         ? std::numeric_limits<std::int32_t>::min()
+                         : target_share - share;
   }
-  if (partition_plan.target_shares[0] == 0) deficits[0] = std::numeric_limits<std::int32_t>::min();
   OfferAssignment assignment(std::move(deficits), next.grid);
   const PartitionMap& map = *next.input_map;
   std::vector<Assignment> offers = list_assignments(summary.offers());
@@ -150,7 +151,10 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
   }
 
   if (summary.is_driver_idle() && width > 1) capacities[0] = 0;
-  const std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
+  std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
+  for (const Slot slot : summary.draining_slots()) {
+    if (slot < width && capacities[slot] < total) total -= std::exchange(capacities[slot], 0);
+  }
   std::vector<std::uint32_t> shares(width);
   for (Slot slot = 0; slot < width; ++slot) {
     shares[slot] = static_cast<std::uint32_t>(capacities[slot] * kWholeShare / total);
@@ -178,6 +182,7 @@ PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
   next.input_map = partition_plan.output_map;
   next.input_width = partition_plan.output_width;
   next.output_width = static_cast<std::uint32_t>(partition_plan.target_shares.size());
+  next.drain_round_count = summary.drain_round_count();
   next.total_share = compute_total_share(summary);
   next.target_shares = compute_target_shares(
       choose_permitted_width(next.output_width, summary, input, tuning), summary, input, tuning);

@@ -29,6 +29,9 @@ struct PartitionPlan {
   std::vector<std::uint32_t> target_shares{kWholeShare};
   // By slot: the load that output_map moves to that slot.
   std::vector<std::uint32_t> incoming_shares{0};
+  // While members drain: each slot with a target of 0 gives up 1 / this of its load in this round's
+  // offers or moves. Otherwise 0, also for a member that has just joined.
+  std::uint32_t drain_round_count = 0;
   // The sum of the shares in the last round's reports.
   std::uint64_t total_share = kWholeShare;
   ExchangeGrid grid;  // Of width max(input_width, output_width).

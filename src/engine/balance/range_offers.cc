@@ -124,9 +124,12 @@ void offer_ranges(const PartitionPlan& partition_plan, Slot slot,
   factory.divide_segments(segments, estimate_total_share() / partition_plan.target_shares.size() /
                                         tuning.segments_per_member);
 
-  const std::uint64_t target_share =
+  std::uint64_t target_share =
       get_slot_share(partition_plan.target_shares) * estimate_total_share() / kWholeShare;
   std::uint64_t retained_share = compute_own_share();
+  if (const std::uint32_t round_count = partition_plan.drain_round_count;
+      round_count > 0 && target_share == 0 && slot < partition_plan.target_shares.size())
+    target_share = retained_share - (retained_share / round_count);
   if (retained_share * 100 > target_share * (100 + tuning.imbalance_tolerance_percent)) {
     retained_share -= offer_segments(std::move(segments), retained_share - target_share,
                                      target_share / tuning.segments_per_member / 6, summary);

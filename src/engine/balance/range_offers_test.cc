@@ -55,6 +55,15 @@ TEST_F(RangeOffersTest, OffersExcessInSmallRanges) {
   EXPECT_THAT(shares, Each(Le(kWholeShare / 8)));
 }
 
+TEST_F(RangeOffersTest, DrainingMemberOffersAPartInEachRound) {
+  partition_plan.target_shares = {0, kWholeShare};
+  partition_plan.drain_round_count = 4;
+  EXPECT_NEAR(create_report({PrefixInterval()}).retained_shares(0), 0.75 * kWholeShare,
+              kShareTolerance);
+  partition_plan.drain_round_count = 1;
+  EXPECT_EQ(create_report({PrefixInterval()}).retained_shares(0), 0);
+}
+
 TEST_F(RangeOffersTest, OffersNothingWithinTolerance) {
   EXPECT_FALSE(create_report({{0, kDepthKeyCount * 52 / 100}}).has_offers());
 }

@@ -94,7 +94,8 @@ void UnitBalancer::add_summary(std::uint64_t depth, const wire::RoundSummary& su
 }
 
 bool UnitBalancer::is_plan_due(const PartitionPlan& plan) const {
-  return (plan.output_width > 1 && has_new_report_) || count_owners(plan) != owner_count_;
+  return (plan.output_width > 1 && has_new_report_) || count_owners(plan) != owner_count_ ||
+         plan.drain_round_count > 0;
 }
 
 std::vector<Unit> UnitBalancer::create_units(const PartitionMap& map) const {
@@ -152,7 +153,8 @@ wire::IntervalList UnitBalancer::plan_moves(const PartitionPlan& plan, const Sea
   if (is_partition_replaced(old_count, owner_count_))
     return plan_partition(plan.target_shares, has_complementary_halves);
   std::vector<Unit> units = create_units(map);
-  move_units(units, plan.target_shares, static_cast<float>(tuning.move_repayment_percent) / 100);
+  move_units(units, plan.target_shares, static_cast<float>(tuning.move_repayment_percent) / 100,
+             std::max(plan.drain_round_count, 1U));
   wire::IntervalList moves = list_moves(units, map);
   if (!moves.values().empty()) record_probe("engine.move_units");
   return moves;

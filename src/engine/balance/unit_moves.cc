@@ -55,9 +55,15 @@ class UnitMover {
     select_lightest_slots();
   }
 
-  void move_orphaned_units() {
+  // A draining slot loses every n-th unit. Neighbors have similar work.
+  void move_orphaned_units(std::uint32_t drain_round_count) {
+    std::size_t orphan_count = 0;
     for (std::size_t index = 0; index < units_.size(); ++index) {
-      if (!can_own_units(units_[index].owner)) assign_unit(index, find_best_move(index).target);
+      Unit& unit = units_[index];
+      if (can_own_units(unit.owner)) continue;
+      unit.is_frozen = true;
+      if (unit.owner >= members_.size() || orphan_count++ % drain_round_count == 0)
+        assign_unit(index, find_best_move(index).target);
     }
   }
 
@@ -219,9 +225,9 @@ void partition_units(std::span<Unit> units, std::span<const std::uint32_t> share
 }
 
 void move_units(std::span<Unit> units, std::span<const std::uint32_t> shares,
-                float repayment_factor) {
+                float repayment_factor, std::uint32_t drain_round_count) {
   UnitMover mover(units, shares, repayment_factor);
-  mover.move_orphaned_units();
+  mover.move_orphaned_units(drain_round_count);
   mover.move_profitable_units();
 }
 

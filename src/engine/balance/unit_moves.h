@@ -23,9 +23,10 @@ void partition_units(std::span<Unit> units, std::span<const std::uint32_t> share
                      bool has_complementary_halves = false);
 
 // Changes the owner of each unit whose move saves more waiting than it adds traffic, by at least
-// `repayment_factor` times the cost of its tables and its transfer. Leaves no unit to a slot
-// without a positive element of `shares`. Precondition: some share is positive.
+// `repayment_factor` times the cost of its tables and its transfer. A slot beyond `shares`
+// loses all its units, and one with a share of 0 loses 1 / `drain_round_count` of them.
+// Precondition: some share is positive.
 void move_units(std::span<Unit> units, std::span<const std::uint32_t> shares,
-                float repayment_factor);
+                float repayment_factor, std::uint32_t drain_round_count = 1);
 
 }  // namespace neroli

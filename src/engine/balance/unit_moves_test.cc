@@ -53,6 +53,13 @@ TEST_F(UnitMovesTest, SlowMemberLosesTheEndsOfItsRange) {
   EXPECT_LE(list_range_owners().size(), 6);
 }
 
+TEST_F(UnitMovesTest, DrainingMemberLosesAPartInEachRound) {
+  for (const std::uint32_t round_count : {4, 3, 2, 1}) {
+    move_units(units, Shares{100, 0, 100, 100}, 2, round_count);
+    EXPECT_EQ(count_units(1), kUnitsPerSlot / 4 * (round_count - 1));
+  }
+}
+
 TEST_F(UnitMovesTest, ExpensiveTablesKeepTheirOwners) {
   for (Unit& unit : units) unit.table_cost = 1e7;
   run_epochs({100, 50, 100, 100});

@@ -74,7 +74,8 @@ SearchProgress JobDriver::get_progress() const {
 void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
-  attempt_ = std::make_shared<Attempt>(SnapshotSchedule(environment_, tuning_));
+  attempt_ =
+      std::make_shared<Attempt>(SnapshotSchedule(environment_, tuning_), MemberDrain(tuning_));
   wire::Invite invite = node_.create_invite(request_);
   if (analysis_) *invite.mutable_analysis() = *analysis_;
   invite.set_driver_capacity_bytes(
@@ -122,8 +123,9 @@ void JobDriver::start_monitors() {
       bind_to_attempt([this] { restart_attempt("all members wait, and none is working"); }));
   attempt_->stall_detector->schedule_check();
   attempt_->step_monitor = std::make_shared<StepMonitor>(
-      node_, request_.job_id, attempt_->id, state_,
-      bind_to_attempt(std::bind_front(&JobDriver::retire_member, this)));
+      node_, request_.job_id, attempt_->id, state_, bind_to_attempt([this](NodeId node_id) {
+        retire_member(node_id, /*interrupts_step=*/true);
+      }));
   attempt_->step_monitor->schedule_check();
   if (request_.options.max_seconds <= 0 && !analysis_) return;
   attempt_->remote_time_monitor = std::make_shared<RemoteTimeMonitor>(
@@ -134,6 +136,7 @@ void JobDriver::start_monitors() {
 wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
   attempt_->snapshot_schedule.add_directives(state_, directives);
+  attempt_->drain.add_directives(state_, directives);
   share_.add_directives(state_, environment_.clock->get_time(), directives);
   if (attempt_->is_driver_idle) directives.set_is_driver_idle(true);
   if (state_.solution_keys().empty()) {
@@ -188,6 +191,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
                                  Duration elapsed) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
   record_round(state, summary, elapsed);
+  update_drain(elapsed);
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
     handle_representation_error(decode_error(state.representation_error()));
     return true;

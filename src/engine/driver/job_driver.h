@@ -12,6 +12,7 @@
 #include "engine/driver/exclusion_list.h"
 #include "engine/driver/failure_policy.h"
 #include "engine/driver/join_policy.h"
+#include "engine/driver/member_drain.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
 #include "engine/driver/remote_time_monitor.h"
@@ -63,6 +64,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Everything that ends with an attempt. Callbacks hold it weakly.
   struct Attempt {
     SnapshotSchedule snapshot_schedule;
+    MemberDrain drain;
     std::uint64_t id = 0;
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<TraceQueryRunner> tracer;
@@ -71,7 +73,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     std::shared_ptr<StepMonitor> step_monitor;
     std::shared_ptr<RemoteTimeMonitor> remote_time_monitor;  // Only under a time limit.
-    std::set<NodeId> retired_ids;
+    std::set<NodeId> retired_ids;                            // Until their release.
+    bool is_releasing = false;  // A query about removed members is in flight.
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
@@ -90,6 +93,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool has_failed = false;
     bool has_replayed_steps = false;        // Its replay does more than move snapshots.
     std::vector<NodeId> replay_member_ids;  // With the draining nodes.
+    std::vector<NodeId> draining_node_ids;
     std::unique_ptr<Timer> interruption_timer;
     std::unique_ptr<Timer> release_timer;
     std::unique_ptr<Timer> storage_retry_timer;
@@ -120,6 +124,15 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void schedule_interruption(Duration delay);
   void interrupt_members(const GatherReplies& replies, std::vector<NodeId> member_ids);
   [[nodiscard]] wire::SearchCall create_activity_query() const;
+  // Returns false if `node_id` needs a handover instead, which the caller must request.
+  bool drain_member(NodeId node_id, bool is_straggler);
+  void update_drain(Duration elapsed);
+  // Runs `completion` with true if the exit of `leaving_ids`, whose last step is `step`, would
+  // fail none of `member_ids`.
+  void query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
+                     std::vector<NodeId> member_ids, std::function<void(bool)> completion);
+  [[nodiscard]] bool is_tracing() const { return attempt_->tracer && solution_keys_.empty(); }
+  void release_removed_members();
   void release_draining_nodes();
   // Ends the attempt, without counting a recovery, if a stopping member has waited for too long.
   void enforce_handover_timeout();
@@ -157,7 +170,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns the usable nodes without the new workers that would not repay their cost.
   std::vector<NodeId> select_machines();
   void retire_stragglers(const wire::RoundSummary& summary, Duration elapsed);
-  void retire_member(NodeId node_id);
+  // With `interrupts_step`, the member leaves by a handover.
+  void retire_member(NodeId node_id, bool interrupts_step = false);
   void handle_representation_error(const RepresentationError& error);
   void restart_search();
   void start_trace();

@@ -1,5 +1,5 @@
-// How a JobDriver ends an attempt for a node that leaves, within a time that does not depend on the
-// duration of a step.
+// How a JobDriver lets a node leave: by a drain within the attempt, or else by a handover, which
+// ends the attempt within a time that does not depend on the duration of a step.
 
 #include <spdlog/spdlog.h>
 
@@ -34,18 +34,81 @@ void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration el
   }
 }
 
-void JobDriver::retire_member(NodeId node_id) {
+void JobDriver::retire_member(NodeId node_id, bool interrupts_step) {
   if (state_.suspension() != wire::SUSPENSION_NONE ||
-      (node_id == environment_.node_id && attempt_->is_driver_irreplaceable) ||
-      !attempt_->retired_ids.insert(node_id).second)
+      (node_id == environment_.node_id && attempt_->is_driver_irreplaceable))
     return;
-  spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
-               node_id);
-  record_probe("engine.retire_member");
-  ++environment_.search_metrics.straggler_count;
-  attempt_->directives.add_retired_node_ids(node_id);
+  if (attempt_->retired_ids.insert(node_id).second) {
+    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
+                 node_id);
+    record_probe("engine.retire_member");
+    ++environment_.search_metrics.straggler_count;
+    attempt_->directives.add_retired_node_ids(node_id);
+  } else if (attempt_->interruption_timer) {
+    return;
+  }
+  if (!interrupts_step && node_id != environment_.node_id &&
+      drain_member(node_id, /*is_straggler=*/true))
+    return;
   schedule_interruption({});
   request_handover();
+}
+
+bool JobDriver::drain_member(NodeId node_id, bool is_straggler) {
+  if (attempt_->interruption_timer || share_.must_wait(state_)) return false;
+  MemberDrain& drain = attempt_->drain;
+  const TimePoint now = environment_.clock->get_time();
+  const bool has_begun = drain.contains(node_id);
+  // An added member can be missing from the state for one more round.
+  if (!has_begun && std::ranges::count(list_member_node_ids(state_), node_id) == 0) return false;
+  drain.add_member(node_id, is_straggler, now);
+  release_removed_members();
+  if (!drain.needs_handover(state_, now) && !(is_tracing() && drain.is_overdue(node_id, now)))
+    return true;
+  if (has_begun) schedule_interruption({});  // The member has waited already.
+  return false;
+}
+
+void JobDriver::update_drain(Duration elapsed) {
+  const TimePoint now = environment_.clock->get_time();
+  attempt_->drain.add_round(state_, elapsed, now);
+  if (attempt_->drain.needs_handover(state_, now)) request_handover();
+  release_removed_members();
+}
+
+void JobDriver::query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
+                              std::vector<NodeId> member_ids,
+                              std::function<void(bool)> completion) {
+  wire::SearchCall call = create_activity_query();
+  call.mutable_query_activity()->mutable_leaving_node_ids()->Add(leaving_ids.begin(),
+                                                                 leaving_ids.end());
+  call.mutable_query_activity()->set_leaving_step(step);
+  const auto needs_draining_nodes = [](const auto& entry) {
+    wire::ActivityReply reply;
+    return reply.ParseFromString(entry.second.payload) && reply.needs_draining_nodes();
+  };
+  node_.call_nodes(call, std::move(member_ids), bind_to_attempt([=](const GatherReplies& replies) {
+                     completion(std::ranges::none_of(replies, needs_draining_nodes));
+                   }));
+}
+
+// Each round and each poll of a stopping node repeat this. A running trace still asks the members.
+void JobDriver::release_removed_members() {
+  const std::vector<NodeId> node_ids =
+      attempt_->drain.list_replaced_ids(state_, environment_.clock->get_time());
+  if (node_ids.empty() || is_tracing() || std::exchange(attempt_->is_releasing, true)) return;
+  query_release(node_ids, attempt_->drain.get_removal_step(), list_member_node_ids(state_),
+                [this, node_ids](bool is_released) {
+                  attempt_->is_releasing = false;
+                  if (!is_released) return;
+                  for (const NodeId node_id : node_ids) {
+                    spdlog::info("job {}: node {} has left the search", request_.job_id, node_id);
+                    attempt_->drain.release_member(node_id);
+                    attempt_->selector->remove_member(node_id);
+                    attempt_->retired_ids.erase(node_id);
+                    leaving_ids_.erase(node_id);
+                  }
+                });
 }
 
 // A handover would discard a lookahead, so a round in which one has run is not interrupted. The
@@ -91,12 +154,8 @@ wire::SearchCall JobDriver::create_activity_query() const {
 }
 
 void JobDriver::release_draining_nodes() {
-  const auto handle_replies = [this](const GatherReplies& replies) {
-    const auto needs_draining_nodes = [](const auto& entry) {
-      wire::ActivityReply reply;
-      return reply.ParseFromString(entry.second.payload) && reply.needs_draining_nodes();
-    };
-    if (std::ranges::any_of(replies, needs_draining_nodes)) {
+  const auto handle_result = [this](bool is_released) {
+    if (!is_released) {
       attempt_->release_timer = environment_.clock->start_timer(
           kReleaseRetryDelay, bind_to_attempt([this] { release_draining_nodes(); }));
       return;
@@ -106,8 +165,7 @@ void JobDriver::release_draining_nodes() {
     update_claim();
     park_search();
   };
-  node_.call_nodes(create_activity_query(), attempt_->replay_member_ids,
-                   bind_to_attempt(handle_replies));
+  query_release(attempt_->draining_node_ids, 0, attempt_->replay_member_ids, handle_result);
 }
 
 bool JobDriver::suspend_alone() {
@@ -186,13 +244,15 @@ bool JobDriver::handle_leave(NodeId node_id) {
     return false;
   if (has_members && !attempt_->may_need_draining_nodes) {
     const bool is_member = std::ranges::count(list_member_node_ids(state_), node_id) > 0 ||
-                           attempt_->selector->has_added_member(node_id);
+                           attempt_->selector->has_added_member(node_id) ||
+                           attempt_->drain.contains(node_id);
     if ((is_small && is_own_stop && is_in_rounds) || !is_member) {
       if (is_member) record_probe("engine.abandon_small_search");
       leaving_ids_.erase(node_id);
       // The node can have accepted an invitation before it began to stop.
       return !is_member && attempt_->selector->has_pending_invitation();
     }
+    if (is_in_rounds && drain_member(node_id, /*is_straggler=*/false)) return true;
     if (is_in_rounds) request_handover();
     if (is_in_rounds || attempt_->has_replayed_steps) enforce_handover_timeout();
   }

@@ -330,6 +330,8 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   attempt_->holder_count = state.members_size();
   const wire::ReplayPlan& replay = plan.join->replay();
   attempt_->replay_member_ids = list_member_node_ids(state);
+  attempt_->draining_node_ids.assign(attempt_->replay_member_ids.begin() + replay.member_count(),
+                                     attempt_->replay_member_ids.end());
   attempt_->has_replayed_steps = replay.steps_size() > 1;
   attempt_->evacuating_boot_ids = std::move(plan.evacuating_boot_ids);
   if (replay.has_evacuated_plan()) {

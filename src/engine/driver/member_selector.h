@@ -45,6 +45,11 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
                               const Completion& completion);
 
+  // Lets invite_missing_members invite a node that has left the attempt.
+  void remove_member(NodeId node_id) {
+    added_node_ids_.erase(node_id);
+    capacities_.erase(node_id);
+  }
   // Lets the next invite_missing_members act at once.
   void clear_invite_delay() { has_new_candidates_ = true; }
   // Keeps later nodes with a smaller InviteReply.capacity_bytes from becoming members.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
@@ -180,12 +179,6 @@ bool AttemptMember::is_active() const {
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
-bool AttemptMember::needs_draining_nodes() const {
-  const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
-  return phase_ != Phase::kFailed &&
-         (replay_ || std::ranges::any_of(draining_node_ids_, is_awaited));
-}
-
 bool AttemptMember::is_blocking_handover(Duration duration) const {
   return is_lookahead_stopped_ && running_work_count_ > 0 &&
          environment_.clock->get_time() - work_end_time_ >= duration;
@@ -297,9 +290,6 @@ void AttemptMember::install_join(const wire::Join& join) {
                                            decode_partition_plan(join.partition_plan()));
     return;
   }
-  for (const wire::MemberId& member :
-       join.state().members() | std::views::drop(join.replay().member_count()))
-    draining_node_ids_.push_back(member.node_id());
   replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries),
                                           /*can_spill=*/!counters_.storage_failures.last);
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
@@ -455,6 +445,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   if (!has_next_round(state) || table->get_slot() >= table->get_grid().get_width()) {
     table_ = nullptr;
     phase_ = Phase::kIdle;
+    sent_trace_keys_.clear();
   }
   if (observer_ != nullptr && !observer_->handle_round_end(state, summary, elapsed) && table_) {
     phase_ = Phase::kPaused;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -117,8 +118,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
-  // Returns true while the exit of a draining member of the replay would fail this one.
-  [[nodiscard]] bool needs_draining_nodes() const;
+  // Returns true while the exit of the leaving nodes of `query` would fail this member.
+  [[nodiscard]] bool needs_draining_nodes(const wire::QueryActivity& query) const;
   // Returns true if a handover waits for tasks of this member, and none has ended for `duration`.
   [[nodiscard]] bool is_blocking_handover(Duration duration) const;
   // Returns nothing between two rounds, and in a replay.
@@ -208,7 +209,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // member_round.cc: the work of kExecuting and kExchanging.
 
   void start_exchange(RoundPlan plan);
-  void hand_over_entries();
   void advance_round();
   void read_frames();
   // Returns true if the node's AdmissionQueue lets this member start a task now.
@@ -235,6 +235,13 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();
 
+  // member_departure.cc: the start of a leaving member's round.
+
+  void hand_over_entries();
+  [[nodiscard]] EntryList list_unsent_trace_entries() const;
+  // Sends a part of the trace entries, or reports that nothing is left.
+  void advance_drain();
+
   Environment& environment_;
   NodeResources node_;
   MemberHost& host_;
@@ -257,7 +264,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::shared_ptr<ReplayTable> replay_;
   std::unique_ptr<Round> round_;
 
-  std::vector<NodeId> draining_node_ids_;
+  std::set<EntryKey> sent_trace_keys_;  // Of the current drain.
   std::unique_ptr<wire::Join> pending_join_;
   std::uint64_t next_round_ = 0;  // This member has ended all earlier rounds.
   ReceivedFrames unread_frames_{*environment_.compute_executor, node_, [this] {

@@ -5,8 +5,6 @@
 #include "base/probe.h"
 #include "engine/member/attempt_member.h"
 #include "engine/protocol/run_checksum.h"
-#include "engine/replay/evacuation.h"
-#include "engine/replay/replay_plan.h"
 #include "runtime/file_wait.h"
 
 namespace neroli {
@@ -28,33 +26,14 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   const wire::SearchState& state = table.get_state();
   Round& round = *round_;
   round.plan = std::move(plan);
-  round.log = std::make_unique<RoundLog>(log_, node_.memory, table.get_slot(), round.plan);
+  round.log = std::make_unique<RoundLog>(log_, node_, table.get_slot(), round.plan);
   round.exchange =
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot());
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();
   round.exchange->set_deferred_acknowledgements(round.plan.keeps_members);
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_entries();
-}
-
-// A leaving node is about to take the only copy of these entries.
-void AttemptMember::hand_over_entries() {
-  const Slot slot = replay_->get_slot();
-  const int member_count = replay_->get_member_count();
-  if (std::cmp_less(slot, member_count)) return;
-  const Slot first_holder = get_first_working_slot(replay_->get_plan());
-  const Slot holder_count = member_count - first_holder;
-  Slot turn = slot;
-  Slot holder = first_holder + (turn % holder_count);
-  round_->exchange->send_routed_runs(
-      holder,
-      round_->log->hand_over_trace_entries(replay_->get_state(), replay_->get_plan(), holder));
-  for (const EntryPointer& entry :
-       list_evacuated_entries(replay_->get_plan(), slot, log_.list_entries())) {
-    record_probe("engine.evacuate_entry");
-    holder = first_holder + (++turn % holder_count);
-    round_->exchange->send_routed_runs(holder, round_->log->copy_entry(entry, holder));
-  }
+  if (table_ && table_->is_draining()) advance_drain();
 }
 
 void AttemptMember::advance_round() {

@@ -7,9 +7,9 @@
 
 namespace neroli {
 
-RoundLog::RoundLog(SearchLog& log, const MemoryPlan& memory, Slot slot, RoundPlan& plan)
+RoundLog::RoundLog(SearchLog& log, const NodeResources& node, Slot slot, RoundPlan& plan)
     : log_(log),
-      memory_(memory),
+      node_(node),
       slot_(slot),
       plan_(plan),
       output_writer_(plan.output_header ? log.begin_output() : nullptr) {}
@@ -20,8 +20,11 @@ std::string RoundLog::copy_entry(const EntryPointer& entry, Slot destination) {
                       .owners = std::make_shared<PartitionMap>(PartitionMap{{0}, {destination}}),
                       .entry = entry,
                       .tag = tag},
-                     memory_, plan_.tasks);
-  std::string routed_run = entry->header.SerializeAsString();
+                     node_.memory, plan_.tasks);
+  wire::EntryHeader header = entry->header;
+  header.set_is_copy(true);
+  header.set_sender_id(node_.node_id);
+  std::string routed_run = header.SerializeAsString();
   append_trailer(routed_run,
                  RoutedRunTrailer{static_cast<std::uint32_t>(routed_run.size()),
                                   static_cast<std::uint16_t>(destination), kHeaderRole, tag});
@@ -63,12 +66,7 @@ void RoundLog::publish_entries(const wire::SearchState& state) {
   }
   if (plan_.trace_entry)
     log_.save_entry(std::move(*plan_.trace_entry), /*may_defer=*/state.members_size() == 1);
-  for (auto& [tag, copy] : received_copies_) {
-    copy.header.set_is_copy(true);
-    copy.header.set_sender_id(
-        state.members().at(static_cast<int>(tag / kFirstCopyTag - 1)).node_id());
-    log_.save_entry(std::move(copy));
-  }
+  for (auto& [tag, copy] : received_copies_) log_.save_entry(std::move(copy));
 }
 
 }  // namespace neroli

@@ -15,7 +15,7 @@ namespace neroli {
 // the log only when the round has ended and is verified.
 class RoundLog {
  public:
-  RoundLog(SearchLog& log, const MemoryPlan& memory, Slot slot, RoundPlan& plan);
+  RoundLog(SearchLog& log, const NodeResources& node, Slot slot, RoundPlan& plan);
 
   // Adds tasks that copy the trace entries that, by the listings, no staying member holds, and
   // returns the routed runs that precede them. A record of earlier copies would also count those
@@ -34,7 +34,7 @@ class RoundLog {
 
  private:
   SearchLog& log_;
-  const MemoryPlan& memory_;
+  const NodeResources& node_;
   Slot slot_;
   RoundPlan& plan_;
   std::shared_ptr<EntryWriter> output_writer_;

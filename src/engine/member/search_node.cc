@@ -474,7 +474,7 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
   answer.set_waits_for_thread(member->get_thread_wait_time() > Duration::zero());
   if (auto progress = member->get_step_progress())
     *answer.mutable_step_progress() = std::move(*progress);
-  answer.set_needs_draining_nodes(member->needs_draining_nodes());
+  answer.set_needs_draining_nodes(member->needs_draining_nodes(query));
   return answer;
 }
 

@@ -137,6 +137,9 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_added_members()->MergeFrom(later.added_members());
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
+  summary.mutable_drained_slots()->MergeFrom(later.drained_slots());
+  summary.mutable_draining_slots()->MergeFrom(later.draining_slots());
+  summary.set_drain_round_count(std::max(summary.drain_round_count(), later.drain_round_count()));
   summary.mutable_total_counters()->MergeFrom(later.total_counters());
   summary.set_work_nanoseconds(summary.work_nanoseconds() + later.work_nanoseconds());
   summary.set_table_nanoseconds(summary.table_nanoseconds() + later.table_nanoseconds());

@@ -131,6 +131,8 @@ struct SearchTuning {
   Duration retirement_duration = std::chrono::seconds(60);  // Doubled with each further one.
   // A change of the driver costs more.
   Duration driver_straggler_timeout = std::chrono::milliseconds(1600);
+  // A member that has not left within this time, during ordinary rounds, leaves by a handover.
+  Duration drain_timeout = std::chrono::seconds(35);
   // A step that delays a handover for this long is interrupted.
   Duration interruption_delay = std::chrono::seconds(2);
   // Any other work that delays a stopping member for this long is repeated without it.

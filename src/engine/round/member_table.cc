@@ -9,6 +9,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
+#include "engine/balance/member_removal.h"
 #include "engine/balance/range_offers.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/protocol/round_summary.h"
@@ -210,6 +211,7 @@ RoundPlan MemberTable::plan_round() {
     plan_step(plan, runs, intervals);
     plan.has_watermarks = has_watermarks();
     plan.keeps_members = state_.suspension() == wire::SUSPENSION_NONE &&
+                         partition_plan_.drain_round_count != 1 &&
                          partition_plan_.grid.get_width() <= partition_plan_.target_shares.size();
     // The round's time says nothing about the speed.
     if (may_build_bound() || state_.has_seeds() || state_.has_partial_results()) load_ = 0;
@@ -497,6 +499,7 @@ void MemberTable::add_run(RoutedRunTag /*tag*/, RunRole role, std::shared_ptr<St
 }
 
 void MemberTable::add_result(TaskResult& result) {
+  if (result.tag != kNextRoundTag) return;  // A copied log entry is no part of the step.
   for (const auto& [destination, checksum] : result.routed_checksums)
     exchanged_checksum_ -= checksum;
   for (const RunRole role : kRunRoles) {
@@ -608,6 +611,10 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
   // A narrowing search has left most tables for good.
   if (state_.table_load() > 0 && partition_plan_.output_width < partition_plan_.input_width)
     unprepared_intervals_.clear();
+  is_draining_ = std::ranges::count(summary.draining_slots(), slot_) > 0;
+  if (!is_search_ended(state_))
+    slot_ = remove_drained_members(summary, input, context_->node.tuning, slot_, state_,
+                                   partition_plan_);
   report_.Clear();
   admitted_runs_.clear();
 }

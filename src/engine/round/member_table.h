@@ -37,6 +37,9 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool has_large_input() const override;
   [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
 
+  // Returns true if the driver's last report has asked this member to leave.
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+
   // Returns null unless the members balance tables.
   [[nodiscard]] const std::shared_ptr<const std::vector<KeyWord>>& get_unit_prefixes() const {
     return unit_prefixes_;
@@ -159,6 +162,7 @@ class MemberTable final : public RoundTable {
   IntervalSet unprepared_intervals_{PrefixInterval{}};
   std::uint64_t preparation_nanoseconds_ = 0;  // The work of preparations since the last report.
   std::uint64_t expanded_record_count_ = 0;    // By all members, in the last round.
+  bool is_draining_ = false;
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::uint64_t exchanged_checksum_ = 0;  // Of the received runs, less that of the routed ones.

@@ -1,0 +1,102 @@
+#include "engine/driver/member_drain.h"
+
+#include <algorithm>
+
+#include "engine/algorithm/search_state.h"
+#include "engine/balance/member_removal.h"
+#include "engine/driver/snapshot_schedule.h"
+
+namespace neroli {
+namespace {
+
+// A member's transfer takes one or two rounds, and its work shrinks with each part.
+constexpr std::int64_t kMaxRoundCount = 3;
+// Before the first move: the rest of the current round, that of the directive, and that of the
+// plan.
+constexpr double kLeadRoundCount = 2.5;
+// A round that lasts this many times the average can be stalled, or far larger.
+constexpr int kOverdueRoundFactor = 3;
+
+}  // namespace
+
+std::int64_t MemberDrain::count_available_rounds() const {
+  return static_cast<std::int64_t>(Seconds(tuning_.drain_timeout) / (round_time_ + Duration(1)) -
+                                   kLeadRoundCount);
+}
+
+void MemberDrain::add_member(NodeId node_id, bool is_straggler, TimePoint now) {
+  if (!leavers_.try_emplace(node_id, now + tuning_.drain_timeout, is_straggler).second ||
+      round_count_ > 0)
+    return;
+  round_count_ =
+      std::clamp<std::int64_t>(count_available_rounds(), 1, is_straggler ? 1 : kMaxRoundCount);
+}
+
+void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed, TimePoint now) {
+  round_time_ = round_end_time_ ? (round_time_ + elapsed) / 2 : elapsed;
+  round_end_time_ = now;
+  for (auto& [node_id, leaver] : leavers_) {
+    if (leaver.is_removed ||
+        std::ranges::count(state.members(), node_id, &wire::MemberId::node_id) > 0)
+      continue;
+    leaver.is_removed = true;
+    removal_step_ = state.step() - 1;
+    if (leaver.is_straggler || !is_significant_share(++lost_log_count_, state.width(), tuning_) ||
+        !is_checkpoint_useful(state, tuning_))
+      continue;
+    requests_checkpoint_ = true;
+    leaver.checkpoint_step = state.step();
+    // Short disks never confirm it.
+    leaver.checkpoint_deadline = std::min(leaver.deadline, now + tuning_.stall_timeout);
+  }
+  if (state.pending_checkpoint_step() == state.step()) {
+    lost_log_count_ = 0;
+    requests_checkpoint_ = false;
+  }
+  if (list_slots(state).empty()) round_count_ = 0;
+}
+
+std::vector<std::uint32_t> MemberDrain::list_slots(const wire::SearchState& state) const {
+  std::vector<std::uint32_t> slots;
+  for (int slot = 0; slot < state.members_size() && !leavers_.empty(); ++slot) {
+    if (contains(state.members(slot).node_id())) slots.push_back(slot);
+  }
+  return slots;
+}
+
+void MemberDrain::add_directives(const wire::SearchState& state, wire::RoundSummary& directives) {
+  if (requests_checkpoint_) directives.set_requests_checkpoint(true);
+  if (round_count_ == 0) return;
+  for (const std::uint32_t slot : list_slots(state)) directives.add_draining_slots(slot);
+  directives.set_drain_round_count(round_count_);
+  round_count_ = std::max(round_count_ - 1, 1U);
+}
+
+std::vector<NodeId> MemberDrain::list_replaced_ids(const wire::SearchState& state,
+                                                   TimePoint now) const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, leaver] : leavers_) {
+    if (leaver.is_removed &&
+        (state.checkpoint_step() >= leaver.checkpoint_step || now >= leaver.checkpoint_deadline))
+      node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+bool MemberDrain::needs_handover(const wire::SearchState& state, TimePoint now) const {
+  const std::vector<std::uint32_t> slots = list_slots(state);
+  if (slots.empty()) return false;
+  // An idle member takes part in no round.
+  if (slots.back() >= state.width() || state.width() < slots.size() + kMinWidthAfterRemoval ||
+      is_search_ended(state) || !round_end_time_)
+    return true;
+  const Duration max_round_time =
+      std::max(tuning_.interruption_delay, kOverdueRoundFactor * round_time_);
+  const auto is_late = [now](const auto& entry) {
+    return !entry.second.is_removed && now >= entry.second.deadline;
+  };
+  return count_available_rounds() < 1 || now - *round_end_time_ > max_round_time ||
+         std::ranges::any_of(leavers_, is_late);
+}
+
+}  // namespace neroli

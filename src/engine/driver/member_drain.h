@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "engine/protocol/engine.pb.h"
+#include "engine/protocol/search_tuning.h"
+
+namespace neroli {
+
+// Takes members out of a running attempt. The balancer moves their ranges during ordinary rounds,
+// and all members then remove them; see member_removal.h and spec/drain.pml. It belongs to the
+// attempt's driver, and performs no I/O. Each `state` is the one after the driver's last round.
+class MemberDrain {
+ public:
+  explicit MemberDrain(const SearchTuning& tuning) : tuning_(tuning) {}
+
+  // Does nothing if `node_id` is already leaving. The ranges of a straggler move in one round,
+  // because each round with them waits for it. Its log stays available.
+  void add_member(NodeId node_id, bool is_straggler, TimePoint now);
+  // Forgets a removed member, which can then exit, or join again.
+  void release_member(NodeId node_id) { leavers_.erase(node_id); }
+
+  void add_round(const wire::SearchState& state, Duration elapsed, TimePoint now);
+  void add_directives(const wire::SearchState& state, wire::RoundSummary& directives);
+
+  [[nodiscard]] bool contains(NodeId node_id) const { return leavers_.contains(node_id); }
+  // Returns true if `node_id` has been leaving for drain_timeout. Precondition: contains(node_id).
+  [[nodiscard]] bool is_overdue(NodeId node_id, TimePoint now) const {
+    return now >= leavers_.at(node_id).deadline;
+  }
+  // Returns true if the members that are not yet removed need a handover instead.
+  [[nodiscard]] bool needs_handover(const wire::SearchState& state, TimePoint now) const;
+  // Returns the removed members whose logs a recovery can do without.
+  [[nodiscard]] std::vector<NodeId> list_replaced_ids(const wire::SearchState& state,
+                                                      TimePoint now) const;
+  // Returns the last step in which a removed member has taken part.
+  [[nodiscard]] std::uint64_t get_removal_step() const { return removal_step_; }
+
+ private:
+  struct Leaver {
+    TimePoint deadline;
+    bool is_straggler = false;
+    bool is_removed = false;
+    // A removed one stays until this checkpoint is confirmed, or until that time.
+    std::uint64_t checkpoint_step = 0;
+    TimePoint checkpoint_deadline = {};
+  };
+
+  [[nodiscard]] std::vector<std::uint32_t> list_slots(const wire::SearchState& state) const;
+  // Returns the number of rounds that can move ranges within drain_timeout.
+  [[nodiscard]] std::int64_t count_available_rounds() const;
+
+  const SearchTuning& tuning_;
+  std::map<NodeId, Leaver> leavers_;  // At most one per machine.
+  std::uint32_t round_count_ = 0;     // For the next directive; 0 if no member is draining.
+  std::uint64_t removal_step_ = 0;
+  std::size_t lost_log_count_ = 0;  // Of the members that have stopped since the last checkpoint.
+  bool requests_checkpoint_ = false;
+  Duration round_time_{};  // A moving average.
+  std::optional<TimePoint> round_end_time_;
+};
+
+}  // namespace neroli

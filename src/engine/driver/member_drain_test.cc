@@ -1,0 +1,90 @@
+#include "engine/driver/member_drain.h"
+
+#include <gmock/gmock.h>
+
+namespace neroli {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// Four active members and an idle one. Slot i has node ID 100 + i.
+class MemberDrainTest : public ::testing::Test {
+ protected:
+  MemberDrainTest() {
+    for (NodeId slot = 0; slot < 5; ++slot) state.add_members()->set_node_id(100 + slot);
+    state.set_width(4);
+  }
+
+  // Returns the directives of the round.
+  wire::RoundSummary run_round(Duration elapsed = 1s) {
+    wire::RoundSummary directives;
+    drain.add_directives(state, directives);
+    state.set_step(state.step() + 1);
+    drain.add_round(state, elapsed, now += elapsed);
+    return directives;
+  }
+
+  SearchTuning tuning;
+  wire::SearchState state;
+  MemberDrain drain{tuning};
+  TimePoint now;
+};
+
+TEST_F(MemberDrainTest, CountsDownUntilTheMemberIsRemoved) {
+  run_round();
+  drain.add_member(102, /*is_straggler=*/false, now);
+  for (const std::uint32_t expected_count : {3, 2, 1, 1}) {
+    const wire::RoundSummary directives = run_round();
+    EXPECT_THAT(directives.draining_slots(), ElementsAre(2));
+    EXPECT_EQ(directives.drain_round_count(), expected_count);
+    EXPECT_FALSE(drain.needs_handover(state, now));
+    EXPECT_THAT(drain.list_replaced_ids(state, now), IsEmpty());
+  }
+  state.mutable_members()->DeleteSubrange(2, 1);
+  run_round();
+  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(102));
+  EXPECT_EQ(run_round().drain_round_count(), 0);
+}
+
+TEST_F(MemberDrainTest, LongRoundsLeaveFewerMoves) {
+  run_round(7s);
+  drain.add_member(102, /*is_straggler=*/false, now);
+  EXPECT_EQ(run_round(7s).drain_round_count(), 2);
+  EXPECT_FALSE(drain.needs_handover(state, now));
+  run_round(15s);
+  EXPECT_TRUE(drain.needs_handover(state, now));
+}
+
+TEST_F(MemberDrainTest, StalledRoundOrTheDeadlineNeedsAHandover) {
+  run_round();
+  drain.add_member(102, /*is_straggler=*/false, now);
+  EXPECT_FALSE(drain.needs_handover(state, now + 2s));
+  EXPECT_TRUE(drain.needs_handover(state, now + 4s));
+  while (!drain.is_overdue(102, now)) run_round();
+  EXPECT_TRUE(drain.needs_handover(state, now));
+}
+
+TEST_F(MemberDrainTest, IdleMemberNeedsAHandover) {
+  run_round();
+  drain.add_member(104, /*is_straggler=*/false, now);
+  EXPECT_TRUE(drain.needs_handover(state, now));
+}
+
+TEST_F(MemberDrainTest, StoppingMemberWaitsForTheCheckpointThatReplacesItsLog) {
+  state.set_checkpoint_step(1);
+  run_round();
+  drain.add_member(101, /*is_straggler=*/true, now);
+  drain.add_member(102, /*is_straggler=*/false, now);
+  state.mutable_members()->DeleteSubrange(1, 2);
+  run_round();
+  EXPECT_TRUE(run_round().requests_checkpoint());
+  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101));
+  EXPECT_THAT(drain.list_replaced_ids(state, now + tuning.stall_timeout), ElementsAre(101, 102));
+  state.set_checkpoint_step(state.step());
+  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101, 102));
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,95 @@
+// Members that leave a running attempt. Durations are simulated time.
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/large_job.h"
+#include "tests/simulation/retirement.h"
+
+namespace neroli::simulation {
+namespace {
+
+// Sends SIGTERM to all, and destroys each machine with its disk once it is released.
+void drain_and_destroy_nodes(RunningJob& job, const std::vector<NodeId>& node_ids) {
+  Simulator& simulator = job.simulator;
+  for (const NodeId node_id : node_ids) {
+    job.cluster.hand_over_searches(node_id, [&simulator, node_id] {
+      simulator.schedule_action({}, [&simulator, node_id] {
+        simulator.crash_node(node_id);
+        simulator.get_disk(node_id).restore_snapshot({});
+      });
+    });
+  }
+  const auto is_running = [&](NodeId node_id) { return simulator.is_running(node_id); };
+  ASSERT_TRUE(simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, 60s));
+}
+
+void expect_single_expansions(RunningJob& job, NodeId node_id) {
+  const SearchStatistics statistics = job.verify_result(node_id);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(statistics.positions_expanded, get_large_job_puzzle().result.reachable_positions);
+}
+
+// The parameter is true for a search of bit matrices.
+class DrainTest : public testing::TestWithParam<bool> {
+ protected:
+  static Scenario create_scenario(std::size_t node_count) {
+    Scenario scenario = create_long_job_scenario(node_count, 1);
+    scenario.tuning.min_lookahead_key_count = 1;
+    scenario.tuning.has_small_bands = true;
+    if (GetParam()) scenario.tuning.conversion_depth = 20;
+    return scenario;
+  }
+};
+
+TEST_P(DrainTest, MembersLeaveWithoutEndingTheAttempt) {
+  RunningJob job(create_scenario(7), 50);
+  drain_and_destroy_nodes(job, {2, 6});
+  drain_and_destroy_nodes(job, {1});
+  expect_single_expansions(job, 0);
+  EXPECT_GT(job.count_probes("engine.drain_trace_entry"), 0);
+  EXPECT_EQ(job.count_probes("engine.start_replay"), 0);
+}
+
+TEST_P(DrainTest, RestartedMemberJoinsTheSameAttempt) {
+  RunningJob job(create_scenario(5), 45);
+  drain_and_destroy_nodes(job, {2});
+  job.simulator.start_node(2);
+  const Job rejoined = job.wait_for_job(0, [](const Job& shown) {
+    return shown.has_ended() || shown.progress.value().node_count == 5;
+  });
+  EXPECT_FALSE(rejoined.has_ended());
+  drain_and_destroy_nodes(job, {2});
+  expect_single_expansions(job, 0);
+  EXPECT_EQ(job.count_probes("engine.start_replay"), 0);
+}
+
+TEST_P(DrainTest, DriverHandsOverWithoutAnInterruption) {
+  Scenario scenario = create_scenario(5);
+  scenario.tuning.interruption_delay = 1ms;
+  RunningJob job(scenario, 50);
+  drain_and_destroy_nodes(job, {0});
+  expect_single_expansions(job, 1);
+  EXPECT_GT(job.count_probes("engine.drain_trace_entry"), 0);
+  EXPECT_EQ(job.count_probes("engine.hand_over_trace_entry"), 0);
+  EXPECT_EQ(job.count_probes("engine.interrupt_step"), 0);
+}
+
+// The member with the last slot has another one in the steps that the replay reads.
+TEST_P(DrainTest, RenumberedMemberIsReplayed) {
+  Scenario scenario = create_scenario(7);
+  scenario.tuning.positions_per_thread = 10;
+  RunningJob job(scenario, 50);
+  retire_node(job, 2);
+  ASSERT_TRUE(
+      job.simulator.run_until([&] { return job.count_probes("engine.remove_member") > 0; }, 30s));
+  job.simulator.run_for(2s);
+  job.simulator.crash_node(6);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Representations, DrainTest, testing::Bool());
+
+}  // namespace
+}  // namespace neroli::simulation
