@@ -36,6 +36,8 @@ An import that cancels a job which exists with the same submission time can also
 
 ## The model
 
+These sizes are from before [the promises replaced the read](small-jobs-on-a-grid.md), which tripled them.
+
 | configuration | states | counterexample without |
 | --- | --- | --- |
 | restarts and expiry | 2.4 million | the term record, the term floor, the confirmation |

@@ -57,6 +57,8 @@ An idle node of 144 sends 5.2 messages a second, for heartbeats and anti-entropy
 
 ## Not done
 
+- **A run on separate machines.** Neither the latency nor the slowdown of a large search beside small jobs was measured there after these changes.
+- **A cheaper scrub.** After a write, each node verifies its store's whole log, of up to 4 MB, within 250 ms. At two jobs a second that is an estimated 0.3% of a core. Verifying only the new frames would detect damage later.
 - **No confirmation round**, which would leave three rounds. Boot records probably make it redundant: the sources of a wiped node's catch-up include another node of the acknowledging majority, which either had the record,
   or acknowledges later with the new boot record. But a job could then be accepted while a wiped node, not yet caught up, is one of its majority. `DoesNotCountAnAcknowledgementOfAnEarlierBoot` forbids that, and four models assume it.
 - **Fewer hops.** With two, the origin would handle 88 messages per round, which is 18 ms of its core.
