@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <condition_variable>
 #include <cstdlib>
+#include <fstream>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -222,6 +223,13 @@ void Node::schedule_disk_measurement() {
   });
 }
 
+void Node::measure_steal_time() {
+  std::ifstream file("/proc/stat");
+  if (const auto ticks = parse_processor_ticks(file)) steal_meter_.add_sample(*ticks);
+  environment_.steal_percent = steal_meter_.get_percent();
+  steal_timer_ = clock_->start_timer(StealMeter::kSampleInterval, [this] { measure_steal_time(); });
+}
+
 void Node::hand_over_searches(std::function<void()> completion) {
   worker_service_ ? worker_service_->hand_over_searches(std::move(completion))
                   : job_service_->hand_over_searches(std::move(completion));
@@ -255,6 +263,7 @@ void Node::start_protocols() {
   }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
   schedule_disk_measurement();
+  measure_steal_time();
   if (!store_open_result_.valid()) return;
   while (store_open_result_.wait_for(Duration::zero()) != std::future_status::ready) {
     if (io_context_.run_one() == 0) break;

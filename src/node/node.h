@@ -10,6 +10,7 @@
 #include "node/deferred_record_store.h"
 #include "node/memory_monitor.h"
 #include "node/node_options.h"
+#include "node/steal_meter.h"
 #include "node/thread_pool.h"
 #include "runtime/peer_health.h"
 
@@ -61,6 +62,7 @@ class Node {
  private:
   void open_record_store();
   void schedule_disk_measurement();
+  void measure_steal_time();
 
   boost::asio::io_context& io_context_;
   NodeOptions options_;
@@ -84,6 +86,8 @@ class Node {
   std::unique_ptr<MemoryMonitor> memory_monitor_;
   bool is_removed_ = false;
   std::unique_ptr<Timer> disk_timer_;
+  StealMeter steal_meter_;
+  std::unique_ptr<Timer> steal_timer_;
 };
 
 }  // namespace neroli

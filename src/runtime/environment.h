@@ -137,6 +137,9 @@ struct Environment {
   std::optional<std::size_t> max_worker_count;
   std::stop_token shutdown_token;  // Tells background work that the node is stopping.
   SearchMetrics search_metrics;
+  // Of the time in which this machine has recently been runnable, the part that its hypervisor has
+  // withheld. The process keeps it current.
+  std::uint32_t steal_percent = 0;
   std::function<std::uint64_t()> generate_random;
   // Optional. Runs when this node learns that the configuration omits it. The process must end.
   std::function<void()> on_removal;

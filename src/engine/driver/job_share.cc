@@ -171,6 +171,7 @@ void JobDriver::update_memory_requirements() {
   attempt_->selector->set_min_capacity(
       std::max(std::min(state_.min_capacity_bytes(), own_capacity_bytes),
                state_.representation_id() == 0 ? 0 : catalog.compute_min_capacity_bytes()));
+  attempt_->selector->set_needs_all_machines(has_spilled(state_));
   catalog.set_member_capacity(attempt_->selector->get_member_capacity());
   catalog.set_has_share(share_.get_share() && !share_.is_share_empty());
 }

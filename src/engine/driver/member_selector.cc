@@ -126,6 +126,7 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     send_invitation(std::move(invitation));
     return;
   }
+  if (!needs_all_machines_) omit_paused_machines(invitation);
   const auto get_member_id = [&](NodeId node_id) {
     wire::MemberId member;
     member.set_node_id(node_id);
@@ -152,6 +153,19 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     if (invitation.checks_links) exclusions_.record_passed_link_check(node_id);
   }
   invitation.completion(std::move(invitation.selection));
+}
+
+// A node with log entries would have to hand them over, which prolongs a recovery.
+void MemberSelector::omit_paused_machines(Invitation& invitation) {
+  std::map<NodeId, std::uint32_t> steal_percents;
+  for (const auto& [node_id, reply] : invitation.selection.replies)
+    steal_percents[node_id] = reply.steal_percent();
+  for (const NodeId node_id : steal_filter_.select_omitted_nodes(
+           steal_percents, invitation.member_ids.size(), environment_.roster->get_size())) {
+    if (!invitation.selection.replies.at(node_id).entries().empty()) continue;
+    record_probe("engine.omit_paused_machine");
+    invitation.unusable_ids.insert(node_id);
+  }
 }
 
 StorageSize MemberSelector::sum_capacities() const {

@@ -9,6 +9,7 @@
 
 #include "engine/driver/exclusion_list.h"
 #include "engine/driver/recovery_plan.h"
+#include "engine/driver/steal_filter.h"
 #include "engine/member/search_node.h"
 
 namespace neroli {
@@ -54,6 +55,8 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   void clear_invite_delay() { has_new_candidates_ = true; }
   // Keeps later nodes with a smaller InviteReply.capacity_bytes from becoming members.
   void set_min_capacity(std::uint64_t capacity_bytes) { min_capacity_bytes_ = capacity_bytes; }
+  // If true, machines with much steal time become members too.
+  void set_needs_all_machines(bool needs_all) { needs_all_machines_ = needs_all; }
   // Returns the least capacity of the members so far.
   [[nodiscard]] std::uint64_t get_member_capacity() const { return member_capacity_bytes_; }
   // Returns the memory and disk of the members so far, as of their invitations.
@@ -81,6 +84,8 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   void handle_replies(Invitation invitation, const GatherReplies& replies);
   // Excludes an end of each failed link, and removes those nodes from the invitation.
   void remove_unreachable_nodes(Invitation& invitation, const GatherReplies& replies);
+  // Marks the invited nodes with too much steal time as unusable.
+  void omit_paused_machines(Invitation& invitation);
   // Returns the invited nodes in slot order. The driver is first, unless `invitation` has members.
   [[nodiscard]] std::vector<NodeId> arrange_invited_nodes(const Invitation& invitation) const;
 
@@ -92,6 +97,8 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   std::uint64_t min_capacity_bytes_ = 0;
   std::uint64_t member_capacity_bytes_ = UINT64_MAX;
   std::map<NodeId, StorageSize> capacities_;
+  StealFilter steal_filter_;
+  bool needs_all_machines_ = false;
   int pending_invitation_count_ = 0;
   bool has_new_candidates_ = false;
   TimePoint next_invite_time_ = TimePoint::min();

@@ -357,6 +357,7 @@ void AttemptMember::send_report() {
   if (table_) {
     merge_summary(table.get_report(), collect_node_report());
     table.get_report().add_processor_percents(processor_share_.get_percent());
+    table.get_report().add_steal_percents(environment_.steal_percent);
     const SumList& counters = table.get_report().counters();
     environment_.search_metrics.spilled_bytes += get_sum(counters, kSpilledByteCounter);
     update_metrics(get_sum(counters, kExpandedCounter));

@@ -500,6 +500,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
     *answer->mutable_storage_failure() = create_hung_disk_failure(resources_.node_id);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_disk_capacity_bytes(environment_.file_system->get_usage().capacity_bytes);
+  answer->set_steal_percent(environment_.steal_percent);
   answer->set_storage_failure_count(storage.count);
   answer->set_is_disturbed(*job.counters->is_disturbed);
   answer->set_is_stopping(is_stopping_);

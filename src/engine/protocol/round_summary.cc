@@ -123,6 +123,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
   summary.mutable_thread_speeds()->MergeFrom(later.thread_speeds());
   summary.mutable_processor_percents()->MergeFrom(later.processor_percents());
+  summary.mutable_steal_percents()->MergeFrom(later.steal_percents());
   summary.mutable_thread_counts()->MergeFrom(later.thread_counts());
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
@@ -159,6 +160,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
 wire::RoundSummary take_driver_fields(wire::RoundSummary& summary) {
   wire::RoundSummary fields;
   fields.mutable_processor_percents()->Swap(summary.mutable_processor_percents());
+  fields.mutable_steal_percents()->Swap(summary.mutable_steal_percents());
   fields.mutable_link_milliseconds()->Swap(summary.mutable_link_milliseconds());
   fields.mutable_disk_capacity_bytes()->Swap(summary.mutable_disk_capacity_bytes());
   fields.mutable_disk_used_bytes()->Swap(summary.mutable_disk_used_bytes());
