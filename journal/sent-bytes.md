@@ -84,3 +84,10 @@ Density classes separate such repetitions, and were deleted; a snapshot's arrays
 
 So the bytes fall by 10 to 24%, for 0 to 2 ns per sent position. Pieces under 1.5 KiB are no longer compressed; that limit was 512 bytes.
 Merging the products of all of a member's bands would save a further 10% of `stairwell-piece`, but one band of a wide depth already fills the cache. It was not built.
+
+## The conversion
+
+The conversion round of `stairwell-piece` took a median member 0.74 s, and the last one 2 s. A key cost about a microsecond, a quarter of it in the allocator: batches of 32 positions and words
+overflowed its per-thread cache. The words of a batch now share one array, and the bits are sorted as integers. That took 3,160 samples to about 2,250 on `sliding-piece-2g`.
+Each run was also a task, which wrote runs for up to all owners, so small runs now share one, and lose their duplicates first. That part was not timed by itself.
+The rest is the decoding of keys and the walks through the word graph. Sharing the walks of equal halves would save at most 0.3 s per search, and was not built.

@@ -264,11 +264,10 @@ void MemberTable::plan_choice(RoundPlan& plan, const RunTable& runs) const {
 
 void MemberTable::plan_conversion(RoundPlan& plan, const RunTable& runs) {
   kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);
+  if (!is_reversion(state_)) return add_conversion_tasks(runs, context_->node.memory, plan.tasks);
   for (const RunRole role : kRunRoles) {
     for (const auto& run : runs[role]) {
-      if (!is_reversion(state_)) {
-        plan.tasks.emplace_back(ConversionTask{role, run});
-      } else if (role == kCandidateRole) {
+      if (role == kCandidateRole) {
         add_digest(*report_.mutable_read_digests(), role, run->get_digest());
       } else {
         CHECK(role == kOlderRole || role == kPreviousRole, "a reversion has a run in role={}",

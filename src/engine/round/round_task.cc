@@ -323,11 +323,12 @@ void run_task(const RoundInput& input, const BalanceTask& task, TaskResult& resu
 }
 
 void run_task(const RoundInput& input, ConversionTask& task, TaskResult& result) {
-  const std::shared_ptr<StoredRun> run = std::move(task.run);
+  const std::size_t word_count = input.context->space->get_key_word_count();
   std::vector<KeyWord> keys;
-  decode_slice(run->load_slice({}).slice, input.context->space->get_key_word_count(), keys);
-  add_digest(*result.summary.mutable_read_digests(), task.role,
-             compute_digest(keys, input.context->space->get_key_word_count()));
+  for (const auto& run : std::exchange(task.runs, {}))
+    decode_slice(run->load_slice({}).slice, word_count, keys);
+  add_digest(*result.summary.mutable_read_digests(), task.role, compute_digest(keys, word_count));
+  keys.resize(sort_unique_keys(keys, word_count).size());
   // Only the steps of single positions read kAcceptedRole.
   const RunRole role = task.role == kAcceptedRole ? kCandidateRole : task.role;
   write_runs(input.get_representation().encode_keys(role, keys, *input.output_map), role, input,
@@ -498,6 +499,26 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
     }
   }
   return tasks;
+}
+
+void add_conversion_tasks(const RunTable& runs, const MemoryPlan& memory,
+                          std::vector<RoundTask>& tasks) {
+  constexpr std::uint64_t kTasksPerThread = 4;
+  constexpr std::uint64_t kBytesPerKey = 128;
+  for (const RunRole role : kRunRoles) {
+    const std::uint64_t max_key_count =
+        std::min(compute_load({{runs[role]}}) / (kTasksPerThread * memory.thread_count),
+                 memory.task_bytes / kBytesPerKey);
+    std::uint64_t key_count = max_key_count;
+    for (const auto& run : runs[role]) {
+      key_count += run->get_digest().count;
+      if (key_count > max_key_count) {
+        tasks.emplace_back(ConversionTask{role, {}});
+        key_count = run->get_digest().count;
+      }
+      std::get<ConversionTask>(tasks.back()).runs.push_back(run);
+    }
+  }
 }
 
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory,

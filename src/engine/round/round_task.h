@@ -142,10 +142,10 @@ struct BalanceTask {
   std::shared_ptr<UnitBalancer> balancer;
   PartitionPlan partition_plan;
 };
-// Encodes a run of single positions in the round's representation.
+// Encodes runs of single positions in the round's representation.
 struct ConversionTask {
   RunRole role = kOlderRole;
-  std::shared_ptr<StoredRun> run;
+  RunList runs;
 };
 // Reports the prefix of one in `stride` positions of `runs`, which are matrices.
 struct SampleTask {
@@ -184,6 +184,11 @@ using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, BalanceTask, Con
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);
+
+// Adds the tasks that convert `runs`. Each task writes runs for most owners, so small runs share
+// one.
+void add_conversion_tasks(const RunTable& runs, const MemoryPlan& memory,
+                          std::vector<RoundTask>& tasks);
 
 // Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
 std::vector<StepTask> create_step_tasks(const RunTable& runs,

@@ -146,7 +146,7 @@ void ItemBoard::index_items() {
   }
 }
 
-Word ItemBoard::encode_word(const Position& position) const {
+void ItemBoard::append_word(const Position& position, std::vector<ItemIndex>& items) const {
   std::array items_by_first_cell = empty_items_;
   CellSet first_cells = all_cells_;
   for (std::size_t piece = 0; piece < position.size(); ++piece) {
@@ -155,12 +155,14 @@ Word ItemBoard::encode_word(const Position& position) const {
     items_by_first_cell[find_first_cell(cells)] = index;
     first_cells ^= cells & (cells - 1);
   }
-  Word word(count_cells(first_cells));
-  for (ItemIndex& index : word) {
-    index = items_by_first_cell[find_first_cell(first_cells)];
-    first_cells &= first_cells - 1;
+  const std::size_t offset = items.size();
+  items.resize(offset + count_cells(first_cells));
+  ItemIndex* item = &items[offset];
+  for (const int first_cell : {0, 64}) {
+    for (auto bits = static_cast<std::uint64_t>(first_cells >> first_cell); bits != 0;
+         bits &= bits - 1)
+      *item++ = items_by_first_cell[first_cell + std::countr_zero(bits)];
   }
-  return word;
 }
 
 Position ItemBoard::decode_word(Word word) const {

@@ -81,8 +81,8 @@ class ItemBoard {
     return items_by_anchor_[class_index][anchor];
   }
 
-  // Precondition: `position` is reachable.
-  [[nodiscard]] Word encode_word(const Position& position) const;
+  // Appends the word of `position` to `items`. Precondition: `position` is reachable.
+  void append_word(const Position& position, std::vector<ItemIndex>& items) const;
   // `word` can be in any order.
   [[nodiscard]] Position decode_word(Word word) const;
 

@@ -226,22 +226,28 @@ std::uint32_t MatrixPlan::find_strip(const MatrixBlock& block, Side side, std::u
 }
 
 MatrixBit MatrixPlan::encode_position(const Position& position) const {
-  return encode_positions({&position, 1}).front();
+  Word word;
+  board.append_word(position, word);
+  std::vector<MatrixBit> bits;
+  encode_words(word, bits);
+  return bits.front();
 }
 
 // Each step of a path misses the cache twice, so all paths take their steps together.
-std::vector<MatrixBit> MatrixPlan::encode_positions(std::span<const Position> positions) const {
+void MatrixPlan::encode_words(std::span<const ItemIndex> words,
+                              std::vector<MatrixBit>& bits) const {
   struct Walk {
-    Word word;
+    std::span<const ItemIndex> word;
     WordGraph::Suffix suffix;
     WordGraph::NodeIndex node = 0;
     std::array<WordGraph::Cursor, 2> lines;
   };
-  std::vector<Walk> walks(positions.size());
+  const std::size_t word_length = graph.get_levels().size() - 1;
+  std::vector<Walk> walks(words.size() / word_length);
   for (std::size_t index = 0; index < walks.size(); ++index) {
     Walk& walk = walks[index];
-    walk.word = board.encode_word(positions[index]);
-    for (const ItemIndex item : std::span(walk.word).subspan(cut_level)) {
+    walk.word = words.subspan(index * word_length, word_length);
+    for (const ItemIndex item : walk.word.subspan(cut_level)) {
       walk.suffix.counts += board.get_item(item).count_unit;
       walk.suffix.cells |= board.get_item(item).cells;
     }
@@ -250,7 +256,6 @@ std::vector<MatrixBit> MatrixPlan::encode_positions(std::span<const Position> po
     walk.node = graph.find_node(walk.suffix);
     walk.lines.fill({walk.node});
   }
-  const std::size_t word_length = graph.get_levels().size() - 1;
   for (const Side side : kSides) {
     const std::size_t length = side == kPrefixSide ? cut_level : word_length - cut_level;
     for (std::size_t step = 0; step < length; ++step) {
@@ -263,10 +268,7 @@ std::vector<MatrixBit> MatrixPlan::encode_positions(std::span<const Position> po
       }
     }
   }
-  std::vector<MatrixBit> bits;
-  bits.reserve(walks.size());
   for (const Walk& walk : walks) bits.push_back(find_bit(get_node_block(walk.node), walk.lines));
-  return bits;
 }
 
 MatrixBit MatrixPlan::find_bit(const MatrixBlock& block,

@@ -72,8 +72,8 @@ struct MatrixPlan {
                                          std::uint32_t rank) const;
   // Precondition: `position` is reachable.
   [[nodiscard]] MatrixBit encode_position(const Position& position) const;
-  // The same, and faster for a few dozen positions.
-  [[nodiscard]] std::vector<MatrixBit> encode_positions(std::span<const Position> positions) const;
+  // The same for concatenated words, whose bits it appends. It is fastest for a few dozen.
+  void encode_words(std::span<const ItemIndex> words, std::vector<MatrixBit>& bits) const;
   // Throws CorruptDataError if `bit` is no position.
   [[nodiscard]] Position decode_position(MatrixBit bit) const;
 

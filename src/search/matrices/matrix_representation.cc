@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "search/keys/key_sorter.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/matrix_stepper.h"
@@ -44,11 +45,14 @@ class MatrixRepresentation final : public Representation {
     std::vector<std::uint32_t> addresses;
     RecordBuffer buffer;
     WordArray payload_buffer;
-    const std::vector<LocatedKey> located_keys = locate_keys(keys);
-    for (auto key = located_keys.begin(); key != located_keys.end();) {
-      const MatrixIndex matrix = key->bit.matrix;
-      for (addresses.clear(); key != located_keys.end() && key->bit.matrix == matrix; ++key)
-        addresses.push_back(key->bit.address);
+    std::vector<KeyWord> packed_bits;
+    for (const auto [matrix, address] : find_key_bits(keys))
+      packed_bits.push_back((KeyWord{matrix} << 32) + address);
+    const std::span<const KeyWord> bits = sort_unique_keys(packed_bits, 1);
+    for (auto bit = bits.begin(); bit != bits.end();) {
+      const MatrixIndex matrix = *bit >> 32;
+      for (addresses.clear(); bit != bits.end() && *bit >> 32 == matrix; ++bit)
+        addresses.push_back(static_cast<std::uint32_t>(*bit));
       writer.append_record(
           matrix / kMatricesPerBand,
           pack_record(matrix, collect_addresses(addresses, buffer), payload_buffer));
@@ -181,18 +185,28 @@ class MatrixRepresentation final : public Representation {
     return space_->encode_position(plan_->decode_position(bit));
   }
 
-  // Returns the keys in ascending order of their bits.
-  [[nodiscard]] std::vector<LocatedKey> locate_keys(std::span<const KeyWord> keys) const {
+  [[nodiscard]] std::vector<MatrixBit> find_key_bits(std::span<const KeyWord> keys) const {
     constexpr std::size_t kBatchSize = 32;
     const std::size_t word_count = space_->get_key_word_count();
+    std::vector<MatrixBit> bits;
+    bits.reserve(keys.size() / word_count);
+    std::vector<ItemIndex> words;
+    for (; !keys.empty(); words.clear()) {
+      for (std::size_t count = 0; count < kBatchSize && !keys.empty(); ++count) {
+        plan_->board.append_word(space_->decode_key(keys.first(word_count)), words);
+        keys = keys.subspan(word_count);
+      }
+      plan_->encode_words(words, bits);
+    }
+    return bits;
+  }
+
+  // Returns the keys in ascending order of their bits.
+  [[nodiscard]] std::vector<LocatedKey> locate_keys(std::span<const KeyWord> keys) const {
     std::vector<LocatedKey> located_keys;
-    located_keys.reserve(keys.size() / word_count);
-    std::vector<Position> positions;
-    for (std::size_t offset = 0; offset < keys.size(); positions.clear()) {
-      for (; offset < keys.size() && positions.size() < kBatchSize; offset += word_count)
-        positions.push_back(space_->decode_key(keys.subspan(offset, word_count)));
-      for (const MatrixBit bit : plan_->encode_positions(positions))
-        located_keys.push_back({bit, static_cast<std::uint32_t>(located_keys.size() * word_count)});
+    for (const MatrixBit bit : find_key_bits(keys)) {
+      const std::size_t offset = located_keys.size() * space_->get_key_word_count();
+      located_keys.push_back({bit, static_cast<std::uint32_t>(offset)});
     }
     std::ranges::sort(located_keys, {}, &LocatedKey::bit);
     return located_keys;

@@ -22,6 +22,11 @@ constexpr std::size_t kPrefetchDistance = 2048;
 // string instruction, which waits longer for such memory.
 void append_prefetching(std::string& payload, std::string_view bytes) {
   constexpr std::size_t kPieceSize = 512;
+  // The prefetches would miss the buffer.
+  if (payload.capacity() - payload.size() <= kPrefetchDistance) {
+    payload += bytes;
+    return;
+  }
   for (std::size_t first = 0; first < bytes.size(); first += kPieceSize) {
     const std::string_view piece = bytes.substr(first, kPieceSize);
     for (std::size_t offset = 0; offset < piece.size(); offset += kCacheLineSize)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <initializer_list>
 #include <limits>
 
 #include "base/check.h"
@@ -21,12 +22,16 @@ using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
 constexpr std::size_t kMaxVarintSize = 10;
-constexpr std::size_t kMinIndexEntrySize = 4;
+constexpr std::size_t kIndexEntryValueCount = 4;
 constexpr std::size_t kMaxIndexValue = std::numeric_limits<std::uint32_t>::max();
 
-void append_varint(std::uint64_t value, std::string& output) {
-  std::array<std::uint8_t, kMaxVarintSize> bytes{};
-  output.append(bytes.data(), CodedOutputStream::WriteVarint64ToArray(value, bytes.data()));
+// Precondition: there are at most kIndexEntryValueCount `values`.
+void append_varints(std::initializer_list<std::uint64_t> values, std::string& output) {
+  std::array<std::uint8_t, kIndexEntryValueCount * kMaxVarintSize> bytes;
+  std::uint8_t* end = bytes.data();
+  for (const std::uint64_t value : values)
+    end = CodedOutputStream::WriteVarint64ToArray(value, end);
+  output.append(reinterpret_cast<const char*>(bytes.data()), end - bytes.data());
 }
 
 void append_fixed64(std::uint64_t value, std::string& output) {
@@ -64,7 +69,11 @@ void Run::append_chunk(PrefixInterval bounds, std::string_view chunk_payload,
 }
 
 std::uint32_t PartitionMap::find_owner(KeyWord prefix) const {
-  return owners[std::ranges::upper_bound(first_prefixes, prefix) - first_prefixes.begin() - 1];
+  // A step calls this for each record, and the branches of std::upper_bound are unpredictable.
+  std::size_t range = 0;
+  for (std::size_t count = first_prefixes.size(); count > 1; count -= count / 2)
+    range += first_prefixes[range + (count / 2)] <= prefix ? count / 2 : 0;
+  return owners[range];
 }
 
 Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
@@ -137,13 +146,12 @@ std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_ma
 
 void serialize_run(const Run& run, std::string& output) {
   append_fixed64(run.digest.checksum, output);
-  append_varint(run.chunks.size(), output);
+  append_varints({run.chunks.size()}, output);
   KeyWord previous_prefix = 0;
   for (const Chunk& chunk : run.chunks) {
-    append_varint(chunk.first_prefix - previous_prefix, output);
-    append_varint(chunk.last_prefix - chunk.first_prefix, output);
-    append_varint(chunk.key_count, output);
-    append_varint(chunk.payload_size, output);
+    append_varints({chunk.first_prefix - previous_prefix, chunk.last_prefix - chunk.first_prefix,
+                    chunk.key_count, chunk.payload_size},
+                   output);
     previous_prefix = chunk.last_prefix;
   }
   // Callers append a trailer, which would otherwise reallocate the payload.
@@ -161,7 +169,7 @@ Run parse_run(std::string_view& input) {
   if (!stream.ReadLittleEndian64(&run.digest.checksum)) {
     throw CorruptDataError("run index has a truncated checksum");
   }
-  run.chunks.resize(read_varint(stream, "chunk_count", 1, input_size / kMinIndexEntrySize));
+  run.chunks.resize(read_varint(stream, "chunk_count", 1, input_size / kIndexEntryValueCount));
   KeyWord prefix = 0;
   std::size_t payload_size = 0;
   for (Chunk& chunk : run.chunks) {
