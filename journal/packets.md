@@ -30,3 +30,8 @@ Keep-alive took 3 or 4 packets per member and job.
 
 **Cost.** Two more system calls per message. A proxy between nodes that leaves Nagle's algorithm on now delays more of them by 40 ms.
 The proxy of `tcp_network_test.cc` was one, and now sets `TCP_NODELAY`.
+
+## What remains
+
+With 36 nodes the event thread takes 21% of a member's CPU time, and no function has much of it. TLS takes 4.6%, of which AES is a quarter, the reads and writes 2.2%, and
+`epoll` 2.1%. The transport's copies take under 1%, so they stay. The memory monitor's parsing of `/proc/self/status` took up to 1%; it now reads `statm`.

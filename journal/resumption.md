@@ -28,6 +28,6 @@ Everything on stream 6 tolerates a late message, or one for an earlier process: 
 ## Cost
 
 An acknowledgement is 32 bytes in a write that happens anyway. One travels alone per 256 KiB without an answer, and once when a link turns idle.
-Keep-alive takes two packets per idle connection every 12 s. Neither has been measured on separate machines.
+Keep-alive takes two packets per idle connection every 12 s. Neither has been measured on separate machines. [A count of packets](packets.md) later raised the 256 KiB to 1 MiB.
 
 The simulator's network still loses the messages of a failed connection, which remains possible when the second dial fails.

@@ -79,7 +79,10 @@ Both programs ran at the same time on one core, twice, with `solve --threads 1`:
 On one-core virtual machines, clearing fresh pages took 7% of the busy time of `stairwell-piece`. Much of that is probably the host's fault on
 the first touch, which a huge page in the guest need not avoid. The change was not measured by itself there.
 
-- **Wrong guess: buffers that are freed and faulted in again every round.** With 2, 4 and 36 members, the faults were about as many as the pages of the peak, or fewer.
+- **Wrong guess: buffers that are freed and faulted in again every round.** With ample memory and 2, 4 and 36 members, the faults were about as many as the pages of the peak, or fewer.
+- **Open: a node that spills does fault them in again,** because it returns its free pages every 50 ms. `sliding-step-40g` with one thread and `--memory 1GiB` had 9.8 million faults and
+  37 s of system time in 171 s. Returning pages only after a growth of 1/32 of the limit, or after 1 s, cut 3.6 million faults in 122 s to 2.3, and 17 s to 14, for 30 MiB more. It was not kept.
+- **The limit holds.** That search peaked at 816 MiB without huge pages, and at 810 with them. After a smaller job, a node fell from 208 to 29 MiB.
 - **The allocator** takes 6.6% of a member's CPU time among 36. mimalloc 2.0 takes 4.1%, but adds as much in the kernel, with four times the faults. A larger thread cache leaves 5.2%.
 
 ## The tunnel beside a busy thread

@@ -92,7 +92,7 @@ void MemoryMonitor::check_pressure() {
   restore_memory_reserve(reserve_mebibytes << 20);
   // The process has grown since the first reserve was mapped, so only a part may still fit.
   restore_memory_reserve(reserve_mebibytes << 18);
-  const std::uint64_t resident_bytes = get_process_usage().resident_bytes;
+  const std::uint64_t resident_bytes = read_resident_bytes();
   const std::uint64_t percent = 100 * resident_bytes / environment_.memory_limit_bytes;
   update_huge_pages(percent);
   const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval
