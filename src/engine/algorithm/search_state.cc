@@ -98,6 +98,7 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
   if (get_counter(kExpandedRecordCounter) + get_counter(kPendingRecordCounter) == 0) return false;
   state.set_output_bytes_per_key(get_counter(kOutputByteCounter) /
                                  std::max<std::uint64_t>(get_frontier_size(state), 1));
+  state.set_round_microseconds(get_counter(kElapsedMicrosecondCounter));
   state.set_work_nanoseconds(summary.work_nanoseconds());
   state.set_max_work_nanoseconds(
       std::max(state.depth() == 0 ? 0 : state.max_work_nanoseconds(), summary.work_nanoseconds()));

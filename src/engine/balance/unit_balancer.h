@@ -13,6 +13,8 @@
 namespace neroli {
 
 inline constexpr float kMicrosecondsPerTableLoad = 2;
+// What a byte of candidates costs each of two members, including its coding and its logging.
+inline constexpr std::uint64_t kNanosecondsPerByte = 7;
 
 // Returns true if a widening divides all units anew. Moving most of them one at a time would
 // separate them from their neighbors.
@@ -39,7 +41,8 @@ class UnitBalancer {
  public:
   UnitBalancer(const LoadProfile& table_loads, std::size_t unit_count);
 
-  // Does nothing unless `summary`, the merged report on `depth`, has the work of units.
+  // Does nothing unless `summary`, the merged report on `depth`, has the work of units. Only
+  // copies it, for the next plan_moves.
   void add_summary(std::uint64_t depth, const wire::RoundSummary& summary);
 
   // Returns false if plan_moves has nothing new to decide from.
@@ -53,15 +56,18 @@ class UnitBalancer {
 
  private:
   [[nodiscard]] PrefixInterval get_interval(std::size_t index) const;
-  [[nodiscard]] std::vector<Unit> create_units(const PartitionMap& map) const;
+  void apply_report();
+  // Gives the units their owners in `map`, and their forecasts.
+  void update_units(const PartitionMap& map);
   // Returns the units that `map` does not give wholly to their owners.
-  wire::IntervalList list_moves(std::span<const Unit> units, const PartitionMap& map);
+  wire::IntervalList list_moves(const PartitionMap& map);
 
   std::vector<KeyWord> unit_prefixes_;
-  std::vector<float> table_costs_;
+  std::vector<Unit> units_;
   WorkForecast forecast_;
   std::uint64_t report_count_ = 0;
-  bool has_new_report_ = false;
+  wire::RoundSummary report_;  // The fields about units, until apply_report.
+  std::uint64_t report_depth_ = 0;
   std::vector<std::uint64_t> thaw_counts_;  // By unit: the report_count_ from which it may move.
   std::size_t owner_count_ = 0;             // The slots with a share, in the last plan.
 };

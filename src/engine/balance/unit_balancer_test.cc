@@ -40,6 +40,36 @@ TEST(UnitWorkTest, SumsTheWorkOfEachUnit) {
   EXPECT_THAT(summary.unit_microseconds(), ElementsAre(3, 7));
 }
 
+TEST(UnitWorkTest, SamplesNeighborsInProportionToTheirBytes) {
+  std::vector<KeyWord> unit_prefixes;
+  std::vector<PrefixWork> work;
+  for (KeyWord prefix = 0; prefix < 2000; prefix += 2) {
+    unit_prefixes.push_back(prefix);
+    work.push_back({prefix, 1000, {100, {10, 10, 11}}});
+    work.push_back({prefix + 1, 1000, {300, {20, 21, 21}}});
+  }
+  wire::RoundSummary summary;
+  report_unit_work(unit_prefixes, work, summary);
+  EXPECT_THAT(summary.unit_candidate_bytes(), Each(400));
+  EXPECT_NEAR(std::ranges::count(summary.unit_neighbors(), 5), 750, 100);
+  EXPECT_NEAR(std::ranges::count(summary.unit_neighbors(), 10), 2250, 100);
+}
+
+TEST(UnitWorkTest, ShortDepthsHaveFewerReports) {
+  const auto count_reports = [](std::uint64_t round_milliseconds) {
+    wire::SearchState state;
+    while (state.members_size() < 500) state.add_members();
+    state.set_round_microseconds(1000 * round_milliseconds);
+    int count = 0;
+    for (; state.depth() < 64; state.set_depth(state.depth() + 1))
+      count += is_unit_report_due(state) ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(count_reports(10), 8);
+  EXPECT_EQ(count_reports(100), 16);
+  EXPECT_EQ(count_reports(400), 64);
+}
+
 TEST_F(UnitBalancerTest, MovesUnitsOnceItKnowsTheirTrends) {
   add_uneven_depth(10);
   EXPECT_THAT(balancer.plan_moves(plan, tuning).values(), ElementsAre());

@@ -1,7 +1,6 @@
 #include "engine/balance/unit_moves.h"
 
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
 #include <cmath>
 #include <functional>
 #include <limits>
@@ -12,21 +11,19 @@
 namespace neroli {
 namespace {
 
-// journal/band-migration.md has the replays of traces behind these constants.
+// journal/traffic-aware-balance.md has the replays of traces behind these constants.
 //
-// A member that takes 1 + x times as long as the mean wastes x^2 times this much of its time, and
-// x^3 times kOutlierWeight more if x is positive: a round lasts as long as its slowest member.
-constexpr float kImbalanceWeight = 6;
+// A member that takes 1 + x times as long as the mean makes the others wait for x^2 +
+// kOutlierWeight
+// * x^3 times this much of its time: a round lasts as long as its slowest member.
+constexpr WorkProfile kImbalanceWeights{2, 3, 3, 3};
 constexpr float kOutlierWeight = 10;
-// The weight of each depth, relative to the depth before it.
-constexpr float kDiscount = 0.82F;
-// The transfer of a unit's records, in depths of its work. Each end pays half.
-constexpr float kTransferDepthCount = 8;
-// The traffic with a unit at distance 1, relative to a unit's work. It falls with the distance.
-constexpr float kNeighborTraffic = 1.3F;
-constexpr std::size_t kMaxNeighborDistance = 8;
-// A member's moves can delay it by this part of its time for one depth.
-constexpr float kMoveBudget = 0.3F;
+// The depths of each period, less a discount for the forecast's uncertainty. The lookahead hides
+// a part of a move.
+constexpr WorkProfile kPeriodWeights{0.5F, kDepthsPerPeriod, 0.6F * kDepthsPerPeriod,
+                                     0.35F * kDepthsPerPeriod};
+// What each end pays for the transfer of a unit's records, in depths of its work.
+constexpr float kTransferDepthCount = 1;
 
 WorkProfile add_work(WorkProfile sum, const WorkProfile& addend, float factor) {
   for (std::size_t period = 0; period < kPeriodCount; ++period)
@@ -34,23 +31,29 @@ WorkProfile add_work(WorkProfile sum, const WorkProfile& addend, float factor) {
   return sum;
 }
 
-// Lowers the discounted sum of the members' waiting, traffic and moves, one unit at a time.
+// Lowers the weighted sum of the members' work and of the waiting for them, one unit at a time. A
+// member's work includes its traffic with other members, and its moves.
 class UnitMover {
  public:
   UnitMover(std::span<Unit> units, std::span<const std::uint32_t> shares, float repayment_factor)
       : units_(units), members_(shares.size()), repayment_factor_(repayment_factor) {
-    for (std::size_t period = 0; period < kPeriodCount; ++period) {
-      discounts_[period] =
-          kDepthsPerPeriod * std::pow(kDiscount, static_cast<float>(period) * kDepthsPerPeriod);
+    owners_.reserve(units.size());
+    for (const Unit& unit : units) owners_.push_back(unit.owner);
+    for (const Unit& unit : units) {
+      float local_weight = 0;
+      for (const auto [neighbor, weight] : unit.neighbors.list_edges())
+        local_weight += owners_[neighbor] == unit.owner ? weight : 0;
+      const float factor = 1 - get_traffic_share(unit, local_weight);
+      total_work_ = add_work(total_work_, unit.work, factor);
+      if (unit.owner < members_.size())
+        members_[unit.owner].work = add_work(members_[unit.owner].work, unit.work, factor);
     }
     const auto share_sum = std::accumulate(shares.begin(), shares.end(), 0.0F);
     for (Slot slot = 0; slot < shares.size(); ++slot) {
+      if (shares[slot] == 0) continue;
       members_[slot].share = static_cast<float>(shares[slot]) / share_sum;
-      if (shares[slot] > 0) slots_by_load_.push_back(slot);
-    }
-    for (const Unit& unit : units) {
-      total_work_ = add_work(total_work_, unit.work, 1);
-      if (can_own_units(unit.owner)) add_unit(unit, 1);
+      set_work(slot, members_[slot].work);
+      slots_by_load_.push_back(slot);
     }
     select_lightest_slots();
   }
@@ -63,122 +66,124 @@ class UnitMover {
       if (can_own_units(unit.owner)) continue;
       unit.is_frozen = true;
       if (unit.owner >= members_.size() || orphan_count++ % drain_round_count == 0)
-        assign_unit(index, find_best_move(index).target);
+        apply_move(index, find_best_move(index));
     }
   }
 
   void move_profitable_units() {
     std::vector<std::pair<float, std::size_t>> candidates;
     for (std::size_t index = 0; index < units_.size(); ++index) {
-      if (units_[index].is_frozen) continue;
-      if (const float gain = find_best_move(index).gain; gain > 0)
-        candidates.emplace_back(gain / estimate_move_cost(units_[index]), index);
+      const Unit& unit = units_[index];
+      if (unit.is_frozen) continue;
+      if (const float gain = find_best_move(index).gain; gain > 0) {
+        candidates.emplace_back(gain / (unit.table_cost + (2 * kTransferDepthCount * unit.work[0])),
+                                index);
+      }
     }
     std::ranges::sort(candidates, std::greater<>());
     for (const std::size_t index : std::views::values(candidates)) {
-      if (const Move move = find_best_move(index); move.gain > 0) assign_unit(index, move.target);
+      if (const Move move = find_best_move(index); move.gain > 0) apply_move(index, move);
     }
   }
 
  private:
-  static constexpr std::size_t kLightSlotCount = 8;
+  static constexpr std::size_t kLightSlotCount = 2;
 
   struct Member {
     float share = 0;
     WorkProfile work{};
-    float relative_load = 0;
-    float move_cost = 0;  // Of the moves so far.
+    float cost = 0;         // See estimate_cost.
+    float edge_weight = 0;  // 0 outside find_best_move.
   };
 
   struct Move {
     float gain = -std::numeric_limits<float>::infinity();
     Slot target = 0;
+    WorkProfile source_work{};  // After the move, like target_work.
+    WorkProfile target_work{};
   };
 
-  static float estimate_move_cost(const Unit& unit) {
-    return unit.table_cost + (kTransferDepthCount * unit.work[0]);
+  // Returns the part of the unit's work that is due to edges of `edge_weight`.
+  static float get_traffic_share(const Unit& unit, float edge_weight) {
+    return unit.traffic_share * edge_weight / unit.neighbors.get_total_weight();
   }
 
   [[nodiscard]] bool can_own_units(Slot slot) const {
     return slot < members_.size() && members_[slot].share > 0;
   }
 
-  [[nodiscard]] bool has_budget(Slot slot) const {
-    const Member& member = members_[slot];
-    return member.move_cost <=
-           kMoveBudget * std::max(member.share * total_work_[0], member.work[0]);
-  }
-
-  [[nodiscard]] float discount_work(const WorkProfile& work) const {
-    return std::inner_product(work.begin(), work.end(), discounts_.begin(), 0.0F);
-  }
-
-  [[nodiscard]] float estimate_waiting(float share, const WorkProfile& work) const {
+  // Returns the time that `slot` spends on `work`, plus the waiting that it causes.
+  [[nodiscard]] float estimate_cost(Slot slot, const WorkProfile& work) const {
     float cost = 0;
     for (std::size_t period = 0; period < kPeriodCount; ++period) {
-      const float target = share * total_work_[period];
-      const float excess = (work[period] / target) - 1;
-      cost += discounts_[period] * target * excess * excess *
-              (1 + (kOutlierWeight * std::max(excess, 0.0F)));
+      const float target = members_[slot].share * total_work_[period];
+      const float excess = std::max((work[period] / target) - 1, 0.0F);
+      cost +=
+          kPeriodWeights[period] * (work[period] + (kImbalanceWeights[period] * target * excess *
+                                                    excess * (1 + (kOutlierWeight * excess))));
     }
-    return kImbalanceWeight * cost;
+    return cost;
   }
 
-  // Returns the waiting that is added if `slot` gains `factor` times the unit's work.
-  [[nodiscard]] float estimate_added_waiting(Slot slot, const Unit& unit, float factor) const {
-    const Member& member = members_[slot];
-    return estimate_waiting(member.share, add_work(member.work, unit.work, factor)) -
-           estimate_waiting(member.share, member.work);
-  }
-
-  // Sets savings_ to the traffic that the unit avoids at each owner that is worth considering.
-  void list_targets(std::size_t index) {
-    savings_.clear();
-    for (const Slot slot : slots_by_load_ | std::views::take(kLightSlotCount)) savings_[slot] = 0;
-    const float traffic = kNeighborTraffic * discount_work(units_[index].work);
-    for (std::size_t distance = 1; distance <= kMaxNeighborDistance; ++distance) {
-      for (const std::size_t neighbor : {index - distance, index + distance}) {
-        if (neighbor < units_.size() && can_own_units(units_[neighbor].owner))
-          savings_[units_[neighbor].owner] += traffic / static_cast<float>(distance);
+  // Sets targets_ to the owners that are worth considering for a unit, and each owner's edge_weight
+  // to that of its edges with the unit. Returns the weight of the unit's edge with itself.
+  float list_targets(std::size_t index) {
+    const auto light_slots = slots_by_load_ | std::views::take(kLightSlotCount);
+    targets_.assign(light_slots.begin(), light_slots.end());
+    float inner_weight = 0;
+    for (const auto [neighbor, weight] : units_[index].neighbors.list_edges()) {
+      const Slot owner = owners_[neighbor];
+      if (neighbor == index) {
+        inner_weight = weight;
+      } else if (can_own_units(owner)) {
+        if (members_[owner].edge_weight == 0) targets_.push_back(owner);
+        members_[owner].edge_weight += weight;
       }
     }
+    return inner_weight;
   }
 
   Move find_best_move(std::size_t index) {
     const Unit& unit = units_[index];
-    const bool is_optional = can_own_units(unit.owner);
+    const float inner_weight = list_targets(index);
+    // An edge inside a member saves traffic at both of its ends. The first period precedes the
+    // change of owners, and has the move's own cost instead.
+    const auto change_work = [&](Slot slot, float sign, float move_cost) {
+      const Member& member = members_[slot];
+      const float factor = 1 - get_traffic_share(unit, inner_weight + (2 * member.edge_weight));
+      WorkProfile work = add_work(member.work, unit.work, sign * factor);
+      work[0] = member.work[0] + move_cost;
+      return work;
+    };
     Move best;
-    if (is_optional && !has_budget(unit.owner)) return best;
-    list_targets(index);
-    const float removal_cost = is_optional ? estimate_added_waiting(unit.owner, unit, -1) +
-                                                 savings_[unit.owner] +
-                                                 (repayment_factor_ * estimate_move_cost(unit))
-                                           : 0;
-    for (const auto& [slot, saving] : savings_) {
-      if (slot == unit.owner || (is_optional && !has_budget(slot))) continue;
-      const float gain = saving - removal_cost - estimate_added_waiting(slot, unit, 1);
-      if (gain > best.gain) best = {gain, slot};
+    float source_gain = 0;
+    float target_cost = 0;  // An orphan moves in any case.
+    if (can_own_units(unit.owner)) {
+      const float transfer_cost = kTransferDepthCount * unit.work[0];
+      target_cost = transfer_cost + (repayment_factor_ * unit.table_cost);
+      best.source_work = change_work(unit.owner, -1, transfer_cost);
+      source_gain = members_[unit.owner].cost - estimate_cost(unit.owner, best.source_work);
     }
+    for (const Slot slot : targets_) {
+      if (slot == unit.owner) continue;
+      const WorkProfile work = change_work(slot, 1, target_cost);
+      const float gain = source_gain + members_[slot].cost - estimate_cost(slot, work);
+      if (gain > best.gain) best = {gain, slot, best.source_work, work};
+    }
+    for (const Slot slot : targets_) members_[slot].edge_weight = 0;
     return best;
   }
 
-  void add_unit(const Unit& unit, float factor) {
-    Member& member = members_[unit.owner];
-    member.work = add_work(member.work, unit.work, factor);
-    member.relative_load = discount_work(member.work) / member.share;
+  void set_work(Slot slot, const WorkProfile& work) {
+    members_[slot].work = work;
+    members_[slot].cost = estimate_cost(slot, work);
   }
 
-  void assign_unit(std::size_t index, Slot target) {
+  void apply_move(std::size_t index, const Move& move) {
     Unit& unit = units_[index];
-    const float sender_cost = kTransferDepthCount / 2 * unit.work[0];
-    if (can_own_units(unit.owner)) {
-      add_unit(unit, -1);
-      members_[unit.owner].move_cost += sender_cost;
-    }
-    unit.owner = target;
-    unit.is_frozen = true;
-    add_unit(unit, 1);
-    members_[target].move_cost += estimate_move_cost(unit) - sender_cost;
+    if (can_own_units(unit.owner)) set_work(unit.owner, move.source_work);
+    set_work(move.target, move.target_work);
+    unit.owner = owners_[index] = move.target;
     select_lightest_slots();
   }
 
@@ -186,16 +191,16 @@ class UnitMover {
     std::ranges::partial_sort(
         slots_by_load_,
         std::ranges::next(slots_by_load_.begin(), kLightSlotCount, slots_by_load_.end()), {},
-        [&](Slot slot) { return members_[slot].relative_load; });
+        [&](Slot slot) { return members_[slot].cost / members_[slot].share; });
   }
 
   std::span<Unit> units_;
+  std::vector<Slot> owners_;     // Those of units_, whose random reads would miss the cache.
   std::vector<Member> members_;  // By slot.
   float repayment_factor_;
-  WorkProfile discounts_{};
   WorkProfile total_work_{};
   std::vector<Slot> slots_by_load_;  // Only the first kLightSlotCount are in order.
-  boost::container::flat_map<Slot, float> savings_;
+  std::vector<Slot> targets_;
 };
 
 }  // namespace

@@ -16,8 +16,10 @@ class UnitMovesTest : public ::testing::Test {
   static constexpr std::size_t kUnitsPerSlot = 32;
 
   UnitMovesTest() {
-    for (std::size_t index = 0; index < 4 * kUnitsPerSlot; ++index) {
-      units.push_back({.owner = static_cast<Slot>(index / kUnitsPerSlot), .table_cost = 1000});
+    for (std::uint32_t index = 0; index < 4 * kUnitsPerSlot; ++index) {
+      units.push_back({.neighbors = {index, 4 * kUnitsPerSlot},
+                       .owner = static_cast<Slot>(index / kUnitsPerSlot),
+                       .table_cost = 1000});
       units.back().work.fill(1000);
     }
   }
@@ -25,7 +27,7 @@ class UnitMovesTest : public ::testing::Test {
   void run_epochs(const Shares& shares, int epoch_count = 20) {
     for (int epoch = 0; epoch < epoch_count; ++epoch) {
       for (Unit& unit : units) unit.is_frozen = false;
-      move_units(units, shares, 2);
+      move_units(units, shares, 1);
     }
   }
   [[nodiscard]] std::ptrdiff_t count_units(Slot slot) const {
@@ -60,6 +62,25 @@ TEST_F(UnitMovesTest, DrainingMemberLosesAPartInEachRound) {
   }
 }
 
+TEST_F(UnitMovesTest, UnitsJoinTheOwnersOfTheirNeighbors) {
+  for (std::uint32_t sample = 0; sample < 24; ++sample) {
+    units[10].neighbors.add_sample(80 + (sample % 3));
+    units[70].neighbors.add_sample(20 + (sample % 3));
+  }
+  run_epochs({1, 1, 1, 1});
+  EXPECT_THAT(list_range_owners(), ElementsAre(0, 2, 0, 1, 2, 0, 2, 3));
+}
+
+TEST_F(UnitMovesTest, MemberWithMoreTrafficLosesUnits) {
+  for (std::uint32_t index = 0; index < units.size(); ++index) {
+    // Only slot 0 has traffic with other members.
+    for (std::uint32_t sample = 0; sample < 24; ++sample)
+      units[index].neighbors.add_sample(index < kUnitsPerSlot ? 32 + (4 * sample) : index);
+  }
+  run_epochs({1, 1, 1, 1});
+  EXPECT_LE(count_units(0), 24);
+}
+
 TEST_F(UnitMovesTest, ExpensiveTablesKeepTheirOwners) {
   for (Unit& unit : units) unit.table_cost = 1e7;
   run_epochs({100, 50, 100, 100});
@@ -75,12 +96,18 @@ TEST_F(UnitMovesTest, MovesAheadOfAGrowingLoad) {
 
 TEST_F(UnitMovesTest, OneEpochMovesOnlyAPartOfAnExcess) {
   run_epochs({100, 50, 100, 100}, 1);
-  EXPECT_THAT(count_units(1), ::testing::AllOf(::testing::Ge(26), ::testing::Lt(32)));
+  EXPECT_THAT(count_units(1), ::testing::AllOf(::testing::Ge(22), ::testing::Lt(32)))
+      << "its share is 18.3 units";
+}
+
+TEST_F(UnitMovesTest, VerySlowMemberLosesMostOfItsExcessAtOnce) {
+  run_epochs({100, 25, 100, 100}, 1);
+  EXPECT_LE(count_units(1), 20) << "its share is 9.8 units";
 }
 
 TEST_F(UnitMovesTest, SlotsWithoutAShareLoseEvenFrozenUnits) {
   for (Unit& unit : units) unit.is_frozen = true;
-  move_units(units, Shares{0, 1, 1}, 2);
+  move_units(units, Shares{0, 1, 1}, 1);
   EXPECT_NEAR(count_units(1), 64, 4);
   EXPECT_EQ(count_units(1) + count_units(2), units.size());
 }

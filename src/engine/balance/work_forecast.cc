@@ -7,8 +7,8 @@
 namespace neroli {
 
 void WorkForecast::add_depth(std::uint64_t depth, std::span<const float> work) {
-  constexpr float kMaxSlope = 0.3F;
-  constexpr float kSlopeWeight = 0.5F;
+  constexpr float kMaxSlope = 0.5F;
+  constexpr float kSlopeWeight = 0.6F;
   // The first depth of a balancer, or of a phase, has no predecessor.
   const bool has_predecessor = depth > depth_;
   const auto depth_count = static_cast<float>(depth - depth_);
@@ -32,11 +32,12 @@ void WorkForecast::add_depth(std::uint64_t depth, std::span<const float> work) {
 
 std::vector<WorkProfile> WorkForecast::predict_work(std::uint32_t lag) const {
   // The part of a unit's deviation from mean_slope_ that remains after one depth.
-  constexpr float kDamping = 0.85F;
+  constexpr float kDamping = 0.7F;
   std::vector<WorkProfile> profiles(trends_.size());
   for (std::size_t period = 0; period < kPeriodCount; ++period) {
     const float depth_count =
-        static_cast<float>(lag) + ((static_cast<float>(period) + 0.5F) * kDepthsPerPeriod);
+        static_cast<float>(lag) +
+        (period == 0 ? 0 : 1 + ((static_cast<float>(period) - 0.5F) * kDepthsPerPeriod));
     const float damped_count = (1 - std::pow(kDamping, depth_count)) / (1 - kDamping);
     for (std::size_t unit = 0; unit < trends_.size(); ++unit) {
       const auto [log_work, slope] = trends_[unit];

@@ -8,10 +8,10 @@
 
 namespace neroli {
 
-inline constexpr std::size_t kPeriodCount = 6;
-inline constexpr float kDepthsPerPeriod = 3;
-// The microseconds of work per depth in consecutive periods, from the first depth that a new owner
-// would run.
+inline constexpr std::size_t kPeriodCount = 4;
+inline constexpr float kDepthsPerPeriod = 5;
+// The microseconds of work per depth: in the one depth in which a move would transfer its records,
+// and then in consecutive periods.
 using WorkProfile = std::array<float, kPeriodCount>;
 
 // Extrapolates the work of units. The frontier passes through each unit as a wave, so a unit's
@@ -23,7 +23,8 @@ class WorkForecast {
   // `work` has an element per unit.
   void add_depth(std::uint64_t depth, std::span<const float> work);
 
-  // Returns a profile per unit, which starts `lag` depths after the last one that was added.
+  // Returns a profile per unit, whose first depth is `lag` depths after the last one that was
+  // added.
   [[nodiscard]] std::vector<WorkProfile> predict_work(std::uint32_t lag) const;
 
  private:

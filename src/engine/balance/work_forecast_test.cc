@@ -19,14 +19,15 @@ WorkForecast create_forecast(const std::array<float, 2>& growth_factors) {
 
 TEST(WorkForecastTest, ContinuesTheGrowthOfTheWholeFrontier) {
   const WorkProfile work = create_forecast({1.1F, 1.1F}).predict_work(3)[0];
-  EXPECT_NEAR(work[0] / 1e4, std::pow(1.1, 3 + (kDepthsPerPeriod / 2)), 0.02);
-  EXPECT_NEAR(work[1] / work[0], std::pow(1.1, kDepthsPerPeriod), 0.02);
+  EXPECT_NEAR(work[0] / 1e4, std::pow(1.1, 3), 0.02);
+  EXPECT_NEAR(work[1] / work[0], std::pow(1.1, 1 + (kDepthsPerPeriod / 2)), 0.02);
+  EXPECT_NEAR(work[2] / work[1], std::pow(1.1, kDepthsPerPeriod), 0.02);
 }
 
 TEST(WorkForecastTest, GrowthOfOneUnitLevelsOff) {
   const std::vector<WorkProfile> work = create_forecast({1.1F, 1 / 1.1F}).predict_work(3);
-  EXPECT_GT(work[0][0], 1.3e4);
-  EXPECT_LT(work[1][0], 0.8e4);
+  EXPECT_GT(work[0][1], 1.3e4);
+  EXPECT_LT(work[1][1], 0.8e4);
   EXPECT_LT(work[0].back() / work[0][kPeriodCount - 2], 1.05);
 }
 

@@ -32,8 +32,8 @@ struct SearchTuning {
 
   // A member gives up ranges when its load exceeds its target by this much.
   std::uint32_t imbalance_tolerance_percent = 3;
-  // A unit with tables moves only if that is expected to repay this much of the move's cost.
-  std::uint32_t move_repayment_percent = 200;
+  // A unit moves only if that is expected to repay its transfer, and this much of its tables.
+  std::uint32_t move_repayment_percent = 100;
   // A thread's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 100;

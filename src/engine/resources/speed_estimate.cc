@@ -9,17 +9,20 @@
 namespace neroli {
 namespace {
 
-constexpr double kCostWeight = 0.12;
+// A machine stays slow for tens of seconds, so a long round says more about the next ones.
+constexpr double kMemoryNanoseconds = 3e9;
+constexpr double kMinCostWeight = 0.12;
+constexpr double kMaxCostWeight = 0.4;
 constexpr double kDeviationWeight = 0.05;
 // This bound keeps one pause from taking a member's work.
 constexpr double kMaxCostRatio = 3;
 
 }  // namespace
 
-void SpeedEstimate::add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning,
-                              bool is_small_share) {
+void SpeedEstimate::add_round(std::uint64_t load, Duration thread_time, std::size_t thread_count,
+                              const SearchTuning& tuning, bool is_small_share) {
   if (load == 0) return;
-  const double cost = static_cast<double>(busy_time.count()) / static_cast<double>(load);
+  const double cost = static_cast<double>(thread_time.count()) / static_cast<double>(load);
   // The fixed costs of a small round would make a member with little work look slow. Such a round
   // still shows a speedup, so that a member can regain the work that it lost.
   if ((is_small_share || load < 4 * tuning.min_task_key_count) && cost >= mean_cost_) return;
@@ -35,7 +38,12 @@ void SpeedEstimate::add_round(std::uint64_t load, Duration busy_time, const Sear
     mean_cost_ = std::min(previous_outlier_cost, cost);
     return;
   }
-  mean_cost_ += mean_cost_ * (ratio - 1) * kCostWeight;
+  // The measured time would give a pause the greatest weight.
+  const double expected_nanoseconds =
+      mean_cost_ * static_cast<double>(load) / static_cast<double>(thread_count);
+  mean_cost_ +=
+      mean_cost_ * (ratio - 1) *
+      std::clamp(expected_nanoseconds / kMemoryNanoseconds, kMinCostWeight, kMaxCostWeight);
   deviation_ += (std::abs(ratio - 1) - deviation_) * kDeviationWeight;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "engine/protocol/search_tuning.h"
@@ -16,8 +17,9 @@ class SpeedEstimate {
     if (representation_id != representation_id_) *this = {};
     representation_id_ = representation_id;
   }
-  void add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning,
-                 bool is_small_share = false);
+  // `thread_time` is the sum over the threads.
+  void add_round(std::uint64_t load, Duration thread_time, std::size_t thread_count,
+                 const SearchTuning& tuning, bool is_small_share = false);
 
   // Returns the load per 10 microseconds, or 0 before the first measurement.
   [[nodiscard]] std::uint32_t get_speed() const;

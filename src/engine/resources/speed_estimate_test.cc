@@ -13,7 +13,7 @@ constexpr std::uint64_t kSmallLoad = kDefaultTuning.min_task_key_count;
 void add_rounds(SpeedEstimate& estimate, int round_count, std::uint64_t cost,
                 std::uint64_t load = kLargeLoad) {
   for (int round = 0; round < round_count; ++round) {
-    estimate.add_round(load, Duration(load * cost), kDefaultTuning);
+    estimate.add_round(load, Duration(load * cost), 1, kDefaultTuning);
   }
 }
 
@@ -46,6 +46,14 @@ TEST_F(SpeedEstimateTest, TwoSlowRoundsSetSpeedOfFasterOne) {
   add_rounds(estimate, 1, 1000);
   add_rounds(estimate, 1, 100);
   EXPECT_NEAR(estimate.get_speed(), kSpeed / 10.0, kSpeed / 100.0);
+}
+
+TEST_F(SpeedEstimateTest, FollowsLongRoundsWithinThree) {
+  SpeedEstimate short_estimate = estimate;
+  add_rounds(short_estimate, 3, 20);
+  EXPECT_GT(short_estimate.get_speed(), kSpeed * 65 / 100);
+  add_rounds(estimate, 3, 20, 100'000'000);
+  EXPECT_LT(estimate.get_speed(), kSpeed * 55 / 100);
 }
 
 TEST_F(SpeedEstimateTest, SmallRoundsShowOnlySpeedups) {

@@ -525,6 +525,8 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   if (!is_unit_report_due(state_)) {
     report_.clear_unit_prefixes();
     report_.clear_unit_microseconds();
+    report_.clear_unit_candidate_bytes();
+    report_.clear_unit_neighbors();
   }
   const bool is_alone =
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
@@ -537,16 +539,21 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
 
 void MemberTable::measure_speed(Duration thread_time, SpeedEstimate& speed) {
   const NodeResources& node = context_->node;
-  if (get_table_load() == 0) return speed.add_round(load_, thread_time, node.tuning);
+  if (get_table_load() == 0)
+    return speed.add_round(load_, thread_time, node.memory.thread_count, node.tuning);
   constexpr std::uint64_t kNanosecondsPerLoad = 8;
   // With less work than this many of the smallest tasks, a member's time goes mostly to messages.
   constexpr std::uint64_t kMinTaskCount = 50;
+  // A member receives about as many candidates as it sends.
+  const std::uint64_t traffic_nanoseconds = 2 * kNanosecondsPerByte * kRecordBytesPerKey *
+                                            get_sum(report_.counters(), kSentSuccessorCounter);
   const std::uint64_t load = (report_.work_nanoseconds() + report_.table_nanoseconds() +
-                              std::exchange(preparation_nanoseconds_, 0)) /
+                              traffic_nanoseconds + std::exchange(preparation_nanoseconds_, 0)) /
                              kNanosecondsPerLoad;
   const bool is_small =
       load < kMinTaskCount * node.tuning.min_task_key_count * node.memory.thread_count;
-  speed.add_round(load_ == 0 ? 0 : load, thread_time, node.tuning, is_small);
+  speed.add_round(load_ == 0 ? 0 : load, thread_time, node.memory.thread_count, node.tuning,
+                  is_small);
 }
 
 void MemberTable::add_offers() {

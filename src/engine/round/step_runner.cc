@@ -203,6 +203,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   StepInput& step = loader.get_step();
   step.depth = input.depth;
   step.collect_sample = input.samples_neighbors;
+  step.samples_candidates = input.unit_prefixes != nullptr;
   step.has_parity = input.step_options.has_parity;
   step.find_smallest_goal = input.step_options.finds_smallest_goal;
   step.is_depth_queried = input.step_options.is_depth_queried;

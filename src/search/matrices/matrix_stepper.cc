@@ -52,6 +52,7 @@ class MatrixStepper final : public DepthStepper {
     pass_on_older_depth(task);
     successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {
       // The scratch memory holds the visited matrix.
+      sample_successors(task);
       write_successors(task, nullptr);
       drain_excess_output(task);
     });
@@ -75,9 +76,10 @@ class MatrixStepper final : public DepthStepper {
       plan_prefetches(next_band);
       const std::uint64_t earlier_count = task.output.position_counts[0];
       const std::size_t earlier_bytes = successors_.get_byte_count();
-      visit_band(band, task);
-      input.report_progress(task.output.position_counts[0] - earlier_count, {});
       task.output.prefix_work.push_back({band.index, estimate_nanoseconds(band)});
+      visit_band(band, task);
+      sample_successors(task);
+      input.report_progress(task.output.position_counts[0] - earlier_count, {});
       band = std::move(next_band);
       if (successors_.get_byte_count() >=
           std::min({kMaxSuccessorBytes, earlier_bytes + kLargeBandSuccessorBytes,
@@ -116,6 +118,7 @@ class MatrixStepper final : public DepthStepper {
     RecordWriter goal_writer = create_writer(kGoalRole);
     RecordWriter candidate_writer = create_writer(kCandidateRole);
     SuccessorBuffer::BandPredicate is_sent;  // Empty unless sent records are to be shrunk.
+    CandidateSampler sampler{input.depth};
     std::uint64_t undrained_bytes = 0;
     std::optional<Position> smallest_goal;
   };
@@ -342,6 +345,17 @@ class MatrixStepper final : public DepthStepper {
     const MatrixLayout layout = plan_.find_band(matrix / kMatricesPerBand).get_layout();
     if (layout.get_end_index(kSuffixSide) > kMaxAreaPerPanel * panel_count) return std::nullopt;
     return merge_records(layout, batches, scratch_);
+  }
+
+  // Adds the latest successors to the work of the visited band.
+  void sample_successors(Task& task) {
+    if (!task.input.samples_candidates) return;
+    PrefixWork& work = task.output.prefix_work.back();
+    successors_.visit_new_batches([&](KeyWord band, std::uint64_t byte_count) {
+      CandidateSample batch{byte_count};
+      batch.target_prefixes.fill(band);
+      task.sampler.merge_sample(work.candidates, batch);
+    });
   }
 
   void write_successors(Task& task, const SuccessorBuffer::BatchMerger& merger) {

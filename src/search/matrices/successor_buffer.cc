@@ -64,6 +64,7 @@ std::size_t SuccessorBuffer::write_records(RecordWriter& writer, const BandPredi
     byte_count += payload.size();
   }
   batch_keys_.clear();
+  visited_batch_count_ = 0;
   batch_ends_.resize(1);
   writer.finish_runs();
   return byte_count;

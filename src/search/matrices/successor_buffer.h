@@ -49,6 +49,18 @@ class SuccessorBuffer {
       on_overflow_();
   }
 
+  // Calls `visit(band, byte_count)` for the batches since its last call or the last write_records.
+  // The count is an estimate of their packed size.
+  void visit_new_batches(const auto& visit) {
+    for (const KeyWord key : std::span(batch_keys_).subspan(visited_batch_count_)) {
+      const BatchEnd& end = batch_ends_[static_cast<std::uint32_t>(key)];
+      const BatchEnd& start = batch_ends_[static_cast<std::uint32_t>(key) - 1];
+      visit((key >> 33) / kMatricesPerBand,
+            (3 * (end.header - start.header)) + (2 * (end.word - start.word)));
+    }
+    visited_batch_count_ = batch_keys_.size();
+  }
+
   [[nodiscard]] std::size_t get_panel_count() const { return batch_ends_.back().header; }
   [[nodiscard]] std::size_t get_byte_count() const {
     return (get_panel_count() + batch_ends_.back().word) * sizeof(std::uint32_t);
@@ -84,6 +96,7 @@ class SuccessorBuffer {
 
   std::vector<BatchEnd> batch_ends_{BatchEnd{}};
   std::vector<KeyWord> batch_keys_;  // A batch's record key * 2^32, plus its index.
+  std::size_t visited_batch_count_ = 0;
   KeySorter sorter_{1};
   RecordBuffer panels_;
   std::vector<PanelRecord> matrix_batches_;  // Those of one matrix.

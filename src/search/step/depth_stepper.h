@@ -14,6 +14,7 @@
 #include "search/runs/payload_pool.h"
 #include "search/runs/run.h"
 #include "search/runs/run_role.h"
+#include "search/step/candidate_sample.h"
 
 namespace neroli {
 
@@ -34,8 +35,9 @@ struct StepInput {
   bool find_smallest_goal = false;
   // False if neither find_keys nor find_smallest_key will read this depth. Equal in a replay.
   bool is_depth_queried = true;
-  bool collect_goals = false;   // Write the goal positions in kGoalRole.
-  bool collect_sample = false;  // Fill StepOutput::sample_keys.
+  bool collect_goals = false;       // Write the goal positions in kGoalRole.
+  bool collect_sample = false;      // Fill StepOutput::sample_keys.
+  bool samples_candidates = false;  // Fill PrefixWork::candidates.
   // If not null, it receives each goal position that the step counts, or each position.
   ComponentHasher* hasher = nullptr;
   bool hashes_all_positions = false;
@@ -71,6 +73,7 @@ struct StepInput {
 struct PrefixWork {
   KeyWord prefix = 0;
   std::uint64_t nanoseconds = 0;
+  CandidateSample candidates = {};  // Those that it has written, for any owner.
 };
 
 struct StepOutput {
