@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::uint64_t kNodeMemoryBytes = std::uint64_t{4} << 30;
 constexpr double kNanosecondsPerLoad = 8;
+constexpr std::chrono::nanoseconds kTimePerWireByte(12);  // At each end.
 
 // Adds the CPU time of `action` to `total`.
 void measure_time(Duration& total, const std::function<void()>& action) {
@@ -32,7 +33,8 @@ void measure_time(Duration& total, const std::function<void()>& action) {
 }  // namespace
 
 LockstepSearch::LockstepSearch(const Puzzle& puzzle, std::size_t member_count,
-                               const SearchTuning& tuning, std::size_t thread_count)
+                               const SearchTuning& tuning, std::size_t thread_count,
+                               RepresentationKind kind)
     : thread_count_(thread_count), members_(member_count) {
   const NodeResources node{.tuning = tuning,
                            .memory = plan_memory(kNodeMemoryBytes, 1, member_count, tuning),
@@ -45,6 +47,7 @@ LockstepSearch::LockstepSearch(const Puzzle& puzzle, std::size_t member_count,
 
   wire::SearchState state = create_initial_state(invite);
   state.set_thread_count(1);
+  state.set_representation_kind(static_cast<std::uint32_t>(kind));
   for (NodeId id = 0; id < member_count; ++id) state.add_members()->set_node_id(id);
   members_[0].table = std::make_unique<MemberTable>(context_, 0, std::move(state), PartitionPlan{});
   run_round();  // Writes the start position.
@@ -65,7 +68,7 @@ RoundRecord LockstepSearch::run_round() {
   wire::RoundSummary summary;
   for (Slot slot = 0; slot < width; ++slot) {
     merge_summary(summary, members_[slot].table->get_report());
-    deliver_routed_runs(slot, record.members[slot]);
+    deliver_routed_runs(slot, record);
   }
   const std::string serialized_summary = summary.SerializeAsString();
   record.summary_size = serialized_summary.size();
@@ -107,13 +110,23 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
       report.work_nanoseconds() > 0
           ? static_cast<double>(report.work_nanoseconds() + report.table_nanoseconds())
           : static_cast<double>(compute_total_load(report.read_digests())) * kNanosecondsPerLoad;
-  const Duration busy_time(static_cast<Duration::rep>(nanoseconds * member.slowdown));
+  record.modeled_time = Duration(static_cast<Duration::rep>(nanoseconds));
+  Duration busy_time = record.modeled_time;
+  // The received bytes are not yet known, and about as many. A load of positions includes both.
+  if (report.work_nanoseconds() > 0) {
+    for (const auto& [destination, routed_runs] : member.routed_runs)
+      busy_time += 2 * kTimePerWireByte * routed_runs.size();
+  }
+  busy_time = std::chrono::duration_cast<Duration>(busy_time * member.slowdown);
   measure_time(record.balancing_time, [&] { table.complete_report(busy_time, {}, member.speed); });
 }
 
-void LockstepSearch::deliver_routed_runs(Slot source, MemberRound& record) {
+void LockstepSearch::deliver_routed_runs(Slot source, RoundRecord& round) {
+  MemberRound& record = round.members[source];
   const ExchangeGrid& grid = members_[source].table->get_partition_plan().grid;
   for (const auto& [destination, routed_runs] : std::exchange(members_[source].routed_runs, {})) {
+    for (const Slot slot : {source, destination})
+      round.members[slot].modeled_time += kTimePerWireByte * routed_runs.size();
     std::size_t hop_count = 0;
     for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination))
       ++hop_count;

@@ -18,6 +18,8 @@ struct MemberRound {
   std::uint64_t expanded_count = 0;
   std::uint64_t candidate_bytes = 0;  // Sent, counted once per hop.
   std::uint64_t migrated_bytes = 0;   // The same for the other roles.
+  // Its estimated search and tables, and the bytes that it sends and receives, without relays.
+  Duration modeled_time{};
   Duration task_time{};
   Duration balancing_time{};  // All other time in MemberTable, and parsing the merged report.
 };
@@ -34,7 +36,7 @@ struct RoundRecord {
 class LockstepSearch {
  public:
   LockstepSearch(const Puzzle& puzzle, std::size_t member_count, const SearchTuning& tuning,
-                 std::size_t thread_count);
+                 std::size_t thread_count, RepresentationKind kind = RepresentationKind::kAuto);
 
   [[nodiscard]] const wire::SearchState& get_state() const;
   // From the next round on, `slot` takes `factor` times as long as other members for a load.
@@ -52,7 +54,7 @@ class LockstepSearch {
 
   void visit_slots(std::size_t width, const std::function<void(Slot)>& visit) const;
   void run_tasks(Member& member, MemberRound& record);
-  void deliver_routed_runs(Slot source, MemberRound& record);
+  void deliver_routed_runs(Slot source, RoundRecord& round);
   void adjust_width();
 
   std::size_t thread_count_;

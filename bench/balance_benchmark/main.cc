@@ -19,6 +19,7 @@ struct Options {
   std::size_t member_count = 64;
   std::size_t thread_count = 8;
   bool prints_depths = false;
+  bool forces_matrices = false;
   SearchTuning tuning;
 };
 
@@ -44,6 +45,8 @@ struct Totals {
   double migrated_bytes = 0;
   std::chrono::duration<double, std::nano> task_time{};
   std::chrono::duration<double, std::micro> balancing_time{};
+  std::chrono::duration<double> mean_time{};  // Of MemberRound::modeled_time, like slowest_time.
+  std::chrono::duration<double> slowest_time{};
   double member_round_count = 0;
   double summary_bytes = 0;  // Summed over the members, like range_count.
   double range_count = 0;
@@ -54,9 +57,11 @@ struct Totals {
     for (const MemberRound& member : round.members) {
       candidate_bytes += static_cast<double>(member.candidate_bytes);
       migrated_bytes += static_cast<double>(member.migrated_bytes);
+      mean_time += member.modeled_time / round.members.size();
       task_time += member.task_time;
       balancing_time += member.balancing_time;
     }
+    slowest_time += std::ranges::max(round.members, {}, &MemberRound::modeled_time).modeled_time;
     const auto width = static_cast<double>(round.members.size());
     member_round_count += width;
     summary_bytes += width * static_cast<double>(round.summary_size);
@@ -64,17 +69,20 @@ struct Totals {
   }
 
   void print_row(const std::string& name) const {
-    fmt::print("{:24} {:9.3f} {:6.3f} {:11.2f} {:10.2f} {:7.1f} {:6.0f} {:8.0f} {:12.0f}\n", name,
-               positions.get_ratio(), steady_positions.get_ratio(), candidate_bytes / positions.sum,
-               migrated_bytes / positions.sum, task_time.count() / positions.sum,
-               range_count / member_round_count, summary_bytes / member_round_count,
-               balancing_time.count() / member_round_count);
+    fmt::print(
+        "{:24} {:9.3f} {:6.3f} {:11.2f} {:10.2f} {:7.1f} {:6.0f} {:8.0f} {:12.0f} {:6.2f} "
+        "{:9.2f}\n",
+        name, positions.get_ratio(), steady_positions.get_ratio(), candidate_bytes / positions.sum,
+        migrated_bytes / positions.sum, task_time.count() / positions.sum,
+        range_count / member_round_count, summary_bytes / member_round_count,
+        balancing_time.count() / member_round_count, mean_time.count(), slowest_time.count());
   }
 };
 
 void run_benchmark(const std::filesystem::path& path, const Options& options) {
-  LockstepSearch search(read_single_puzzle(path).puzzle, options.member_count, options.tuning,
-                        options.thread_count);
+  LockstepSearch search(
+      read_single_puzzle(path).puzzle, options.member_count, options.tuning, options.thread_count,
+      options.forces_matrices ? RepresentationKind::kMatrices : RepresentationKind::kAuto);
   Totals totals;
   while (!is_search_ended(search.get_state())) {
     const std::uint64_t depth = search.get_state().depth();
@@ -102,9 +110,12 @@ int run_benchmarks(int argument_count, char** arguments) {
                  "Replaces that field of SearchTuning")
       ->check(CLI::PositiveNumber);
   app.add_flag("--depths", options.prints_depths, "Print a row per depth");
+  app.add_flag("--matrices", options.forces_matrices, "Search with bit matrices from the start");
   CLI11_PARSE(app, argument_count, arguments);
-  fmt::print("{:24} imbalance steady candidate_B migrated_B task_ns ranges report_B balancing_us\n",
-             "");
+  fmt::print(
+      "{:24} imbalance steady candidate_B migrated_B task_ns ranges report_B balancing_us mean_s "
+      "slowest_s\n",
+      "");
   for (const std::string& path : paths) run_benchmark(path, options);
   return 0;
 }
