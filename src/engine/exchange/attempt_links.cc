@@ -142,6 +142,7 @@ void AttemptLinks::send_unnumbered_frame(NodeId peer, Link& link, FrameKind kind
 }
 
 void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
+  end_long_tick();
   frame.trailer.sequence = link.sent_frame_count++;
   const bool is_deferred = frame.trailer.acknowledgement_mode == AcknowledgementMode::kDeferred;
   if (is_deferred) {
@@ -180,27 +181,40 @@ void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
   }
 }
 
-void AttemptLinks::schedule_acknowledgement_tick() {
+void AttemptLinks::schedule_acknowledgement_tick(Duration interval) {
   if (acknowledgement_timer_) return;
-  const Duration interval = node_.tuning.acknowledgement_interval;
-  acknowledgement_timer_ = environment_.clock->start_timer(interval, [this, interval] {
+  tick_start_time_ = environment_.clock->get_time();
+  tick_interval_ = std::max(interval, node_.tuning.acknowledgement_interval);
+  acknowledgement_timer_ = environment_.clock->start_timer(tick_interval_, [this] {
     acknowledgement_timer_ = nullptr;
-    tick_time_ += interval;
+    tick_time_ += tick_interval_;
+    Duration next_time = Duration::max();
     for (auto& [peer, link] : links_) {
       if (link.owes_acknowledgement() && tick_time_ >= link.acknowledgement_time)
         send_unnumbered_frame(peer, link, FrameKind::kAcknowledgement);
+      if (link.owes_acknowledgement()) next_time = std::min(next_time, link.acknowledgement_time);
       hedge_frames(peer, link);
-      if (link.owes_acknowledgement() || link.hedge_buffer.is_waiting(tick_time_))
-        schedule_acknowledgement_tick();
+      next_time = std::min(next_time,
+                           link.hedge_buffer.get_next_check_time(tick_time_).value_or(next_time));
     }
+    if (next_time < Duration::max()) schedule_acknowledgement_tick(next_time - tick_time_);
   });
 }
 
+void AttemptLinks::end_long_tick() {
+  if (!acknowledgement_timer_ || tick_interval_ == node_.tuning.acknowledgement_interval) return;
+  tick_time_ += std::min(environment_.clock->get_time() - tick_start_time_, tick_interval_);
+  acknowledgement_timer_ = nullptr;
+  schedule_acknowledgement_tick();
+}
+
 void AttemptLinks::expedite_acknowledgements() {
+  end_long_tick();
   for (auto& [peer, link] : links_) link.acknowledgement_time = tick_time_;
 }
 
 AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
+  end_long_tick();
   const FrameTrailer& trailer = frame.trailer;
   Link& link = set_boot_id(peer, trailer.sender_boot_id);
   const bool has_sequence = has_sequence_number(trailer.kind);

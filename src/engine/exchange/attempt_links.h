@@ -122,7 +122,10 @@ class AttemptLinks {
   void send_unnumbered_frame(NodeId peer, Link& link, FrameKind kind);
   [[nodiscard]] bool can_open_link(NodeId peer) const;
   void hedge_frames(NodeId peer, Link& link);
-  void schedule_acknowledgement_tick();
+  // A tick is longer than acknowledgement_interval only while all frames are deferred.
+  void schedule_acknowledgement_tick(Duration interval = {});
+  // Brings tick_time_ up to date, to within acknowledgement_interval.
+  void end_long_tick();
   void transmit_frame(NodeId peer, Link& link, Frame frame);
   [[nodiscard]] bool must_fit_credit(const Link& link, const Frame& frame) const;
   void transmit_queued_frames(NodeId peer, Link& link);
@@ -144,7 +147,9 @@ class AttemptLinks {
   std::uint64_t queued_frame_count_ = 0;
   bool has_long_rounds_ = false;
   std::unique_ptr<Timer> acknowledgement_timer_;
-  Duration tick_time_{};  // Advances only with that timer, so not while this node is paused.
+  TimePoint tick_start_time_;
+  Duration tick_interval_{};
+  Duration tick_time_{};  // Advances only with that timer, so a pause of this node is one tick.
 };
 
 }  // namespace neroli

@@ -80,6 +80,20 @@ TEST_F(FrameBoundTest, CompressedRunsUseCreditForTheirUnpackedSize) {
   EXPECT_TRUE(links_.has_queued_frames());
 }
 
+TEST_F(FrameBoundTest, DeferredAcknowledgementNeedsNoTicksUntilItIsDue) {
+  using namespace std::chrono_literals;
+  const FrameTrailer trailer{.sender_boot_id = 1,
+                             .acknowledgement_mode = AcknowledgementMode::kDeferred};
+  simulator_.run_for(1s);
+  const std::uint64_t event_count = simulator_.get_event_count();
+  ASSERT_TRUE(links_.receive_frame(1, {trailer, {}}).is_new);
+  simulator_.run_for(node_.tuning.max_acknowledgement_delay / 2);
+  EXPECT_TRUE(links_.owes_acknowledgement());
+  EXPECT_LT(simulator_.get_event_count() - event_count, 5);
+  simulator_.run_for(node_.tuning.max_acknowledgement_delay);
+  EXPECT_FALSE(links_.owes_acknowledgement());
+}
+
 TEST_F(FrameBoundTest, EndMarkerKeepsItsSummaryAndFollowsItsParts) {
   Frame marker{{.routed_run_bytes = kOutputBytes, .kind = FrameKind::kEndMarker, .summary_size = 3},
                output_ + "end"};

@@ -60,9 +60,10 @@ std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
   return messages;
 }
 
-bool HedgeBuffer::is_waiting(Duration now) const {
-  return has_frames() ||
-         (is_stalled() && now - stall_start_time_ < kMaxStallTimeoutCount * get_timeout());
+std::optional<Duration> HedgeBuffer::get_next_check_time(Duration now) const {
+  if (is_stalled() && now - stall_start_time_ < kMaxStallTimeoutCount * get_timeout()) return now;
+  if (!has_frames()) return std::nullopt;
+  return std::ranges::min_element(frames_, {}, &SentFrame::send_time)->send_time;
 }
 
 Duration HedgeBuffer::get_mean_delay() const { return mean_delay_.value_or(kInitialDelay); }

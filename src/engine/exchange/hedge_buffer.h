@@ -30,8 +30,9 @@ class HedgeBuffer {
   // Removes and returns all frames, in order, if the link is stalled.
   std::vector<std::string> take_overdue_frames(Duration now);
 
-  // Returns true while the passing of time can start a stall, or lengthen its measured delay.
-  [[nodiscard]] bool is_waiting(Duration now) const;
+  // Returns the time from which the passing of time can start a stall, or lengthen a measured
+  // delay.
+  [[nodiscard]] std::optional<Duration> get_next_check_time(Duration now) const;
   [[nodiscard]] std::uint64_t get_stall_count() const { return stall_count_; }
   // Returns a pessimistic guess before the first acknowledgement.
   [[nodiscard]] Duration get_mean_delay() const;

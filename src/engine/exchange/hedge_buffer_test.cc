@@ -23,7 +23,7 @@ class HedgeBufferTest : public ::testing::Test {
 TEST_F(HedgeBufferTest, AcknowledgedFrameIsNotHedged) {
   buffer.add_frame("1", 100ms);
   buffer.acknowledge_frames(2, 105ms);
-  EXPECT_FALSE(buffer.is_waiting(105ms));
+  EXPECT_FALSE(buffer.get_next_check_time(105ms));
   EXPECT_THAT(buffer.take_overdue_frames(1s), IsEmpty());
 }
 
@@ -82,7 +82,7 @@ TEST_F(HedgeBufferTest, SilentPeerDoesNotLookSlow) {
   ASSERT_THAT(buffer.take_overdue_frames(120ms), ElementsAre("1"));
   EXPECT_THAT(buffer.take_overdue_frames(10s), IsEmpty());
   EXPECT_EQ(buffer.get_mean_delay(), 5ms);
-  EXPECT_FALSE(buffer.is_waiting(10s));
+  EXPECT_FALSE(buffer.get_next_check_time(10s));
 }
 
 TEST_F(HedgeBufferTest, FramesBehindDiscardedFrameWaitForItsAcknowledgement) {
