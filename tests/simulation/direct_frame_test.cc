@@ -16,12 +16,17 @@ Scenario create_grid_scenario() {
   return scenario;
 }
 
-std::optional<FrameKind> find_frame_kind(const Message& message) {
+std::optional<FrameTrailer> find_frame_trailer(const Message& message) {
   std::string_view payload = message.payload;
   if ((message.channel != Channel::kSearchData && message.channel != Channel::kSearchControl) ||
       take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame)
     return std::nullopt;
-  return take_trailer<FrameTrailer>(payload).kind;
+  return take_trailer<FrameTrailer>(payload);
+}
+
+std::optional<FrameKind> find_frame_kind(const Message& message) {
+  const std::optional<FrameTrailer> trailer = find_frame_trailer(message);
+  return trailer ? std::optional(trailer->kind) : std::nullopt;
 }
 
 // Applies `action` to the next `count` frames of `kind`.
@@ -38,6 +43,7 @@ TEST(DirectFrameTest, LookaheadAwaitsDelayedDirectFrames) {
   scenario.tuning.has_small_bands = true;
   scenario.tuning.min_lookahead_key_count = 1;
   scenario.tuning.min_hedge_timeout = 1s;
+  scenario.tuning.round_time_per_watermark = 1us;
   RunningJob job(scenario, 10);
   int frame_count = 0;
   hook_frames(job, FrameKind::kDirectRuns, INT_MAX, [&](Message&) {
@@ -92,6 +98,28 @@ TEST(DirectFrameTest, OneMarkerOfEachMemberHasTheFieldsForTheDriver) {
   EXPECT_EQ(job.verify_result(0).recoveries, 0);
   EXPECT_FALSE(marker_counts.empty());
   for (const auto& [key, count] : marker_counts) EXPECT_EQ(count, 1) << "round=" << key.first;
+}
+
+TEST(DirectFrameTest, LongRoundsDeferTheAcknowledgementsOfFullFramesAndCredits) {
+  Scenario scenario = create_long_job_scenario(9, 1);
+  scenario.tuning.max_mesh_size = 4;
+  scenario.tuning.max_frame_size = 1;
+  scenario.tuning.measured_link_count = 1;
+  RunningJob job(scenario);
+  std::map<std::pair<FrameKind, AcknowledgementMode>, int> frame_counts;
+  job.network.set_message_hook([&](const Message& message) {
+    if (const auto trailer = find_frame_trailer(message))
+      ++frame_counts[{trailer->kind, trailer->acknowledgement_mode}];
+    return MessageAction{};
+  });
+  job.wait_for_depth(0, kFaultDepth + 10);
+  job.network.set_message_hook(nullptr);
+  for (const FrameKind kind :
+       {FrameKind::kRoutedRuns, FrameKind::kDirectRuns, FrameKind::kCredit}) {
+    EXPECT_LT((frame_counts[{kind, AcknowledgementMode::kPrompt}]),
+              (frame_counts[{kind, AcknowledgementMode::kDeferred}]))
+        << "kind=" << static_cast<int>(kind);
+  }
 }
 
 TEST(DirectFrameTest, LongRoundsOfAMeshNeedFewAcknowledgementsAndPings) {

@@ -62,6 +62,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.min_direct_frame_size = draw_log_uniform(random, 1, 200);
   tuning.min_background_frame_size = tuning.min_direct_frame_size;
   tuning.min_deferring_round_duration = draw_log_uniform(random, 10us, 60ms);
+  tuning.round_time_per_watermark = tuning.min_deferring_round_duration / 16;
   tuning.max_acknowledgement_delay = draw_log_uniform(random, 1ms, 1s);
   tuning.measured_link_count = draw_log_uniform(random, 1, 5);
   return tuning;

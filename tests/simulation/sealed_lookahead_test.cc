@@ -25,6 +25,7 @@ class SealedLookaheadTest : public ::testing::TestWithParam<std::size_t> {
     scenario.tuning.has_small_bands = true;
     scenario.tuning.min_lookahead_key_count = 1;
     scenario.tuning.max_mesh_size = 4;
+    scenario.tuning.round_time_per_watermark = 1us;
     return scenario;
   }
 
@@ -45,6 +46,15 @@ TEST_P(SealedLookaheadTest, ExpandsEachPositionOnce) {
   EXPECT_GT(job.count_probes(kLookaheadProbe), 0);
   EXPECT_EQ(job.count_probes("engine.send_watermark") > 0,
             job.count_probes("engine.multistage_round") > 0);
+}
+
+TEST_P(SealedLookaheadTest, ShortRoundsHaveNoWatermarks) {
+  Scenario scenario = create_scenario();
+  scenario.tuning.round_time_per_watermark = 1min;
+  RunningJob job(scenario, kEarlyConversionDepth);
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+  EXPECT_GT(job.count_probes(kLookaheadProbe), 0);
+  EXPECT_EQ(job.count_probes("engine.send_watermark"), 0);
 }
 
 TEST_P(SealedLookaheadTest, SurvivesAWipeAfterEachOfSeveralLookaheads) {

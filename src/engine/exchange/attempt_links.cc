@@ -208,7 +208,11 @@ void AttemptLinks::end_long_tick() {
   schedule_acknowledgement_tick();
 }
 
-void AttemptLinks::expedite_acknowledgements() {
+void AttemptLinks::set_deferred_acknowledgements(bool are_permitted) {
+  early_frame_mode_ = are_permitted && round_duration_ >= node_.tuning.min_deferring_round_duration
+                          ? AcknowledgementMode::kDeferred
+                          : AcknowledgementMode::kPrompt;
+  if (are_permitted) return;
   end_long_tick();
   for (auto& [peer, link] : links_) link.acknowledgement_time = tick_time_;
 }
@@ -263,7 +267,8 @@ void AttemptLinks::grant_credit(NodeId peer, std::uint64_t byte_count) {
   Link& link = links_.at(peer);
   link.processed_bytes += byte_count;
   if (link.processed_bytes + node_.memory.link_window_bytes / 2 >= link.advertised_limit) {
-    transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
+    transmit_frame(peer, link,
+                   {{.kind = FrameKind::kCredit, .acknowledgement_mode = early_frame_mode_}, {}});
   }
 }
 
@@ -292,7 +297,7 @@ void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
 }
 
 void AttemptLinks::set_round_duration(Duration duration) {
-  has_long_rounds_ = duration >= node_.tuning.min_deferring_round_duration;
+  round_duration_ = duration;
   watch_.set_extra_timeout(counters_->get_extra_timeout());
 }
 

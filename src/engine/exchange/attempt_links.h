@@ -47,10 +47,13 @@ class AttemptLinks {
   // Lets `peer` send `byte_count` more payload bytes.
   void grant_credit(NodeId peer, std::uint64_t byte_count);
 
-  // Sends the deferred acknowledgements within acknowledgement_interval.
-  void expedite_acknowledgements();
-  // Returns true if the last round was long enough for deferred acknowledgements.
-  [[nodiscard]] bool has_long_rounds() const { return has_long_rounds_; }
+  // `are_permitted` requires that every member takes part in the next round. Without it, the
+  // deferred acknowledgements leave within acknowledgement_interval.
+  void set_deferred_acknowledgements(bool are_permitted);
+  // Returns the mode for a frame that does not yet delay its round: kDeferred if that is permitted,
+  // and the last round was long.
+  [[nodiscard]] AcknowledgementMode get_early_frame_mode() const { return early_frame_mode_; }
+  [[nodiscard]] Duration get_round_duration() const { return round_duration_; }
 
   // Returns the mean time until `peer` acknowledges a frame.
   [[nodiscard]] Duration get_mean_delay(NodeId peer) const;
@@ -145,7 +148,8 @@ class AttemptLinks {
   int delivery_check_count_ = 0;  // Since the last delivery on any link.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t queued_frame_count_ = 0;
-  bool has_long_rounds_ = false;
+  Duration round_duration_{};  // Of the last round.
+  AcknowledgementMode early_frame_mode_ = AcknowledgementMode::kPrompt;
   std::unique_ptr<Timer> acknowledgement_timer_;
   TimePoint tick_start_time_;
   Duration tick_interval_{};

@@ -32,7 +32,7 @@ void DirectExchange::send_routed_runs(Slot destination, std::string_view routed_
   append_to_frame(routed_runs, receiver.unsent_routed_runs);
   if (receiver.unsent_routed_runs.size() >= node_.memory.frame_size ||
       !links_.is_link_open(get_member(destination)))
-    flush_routed_runs(destination, receiver, AcknowledgementMode::kPrompt);
+    flush_routed_runs(destination, receiver, links_.get_early_frame_mode());
 }
 
 void DirectExchange::flush_routed_runs(Slot destination, Receiver& receiver,

@@ -62,18 +62,12 @@ void RoundExchange::choose_measured_peers() {
     peers_.at(receivers[index * receivers.size() / count]).is_measured = true;
 }
 
-void RoundExchange::set_deferred_acknowledgements(bool are_permitted) {
-  defers_acknowledgements_ = are_permitted && links_.has_long_rounds();
-  if (!are_permitted) links_.expedite_acknowledgements();
-}
-
 // Only a frame with a prompt acknowledgement is hedged soon. The stall of an early member's frame
 // mostly ends before the round does.
 AcknowledgementMode RoundExchange::choose_acknowledgement_mode(std::size_t stage) const {
   constexpr std::size_t kSendersPerLateSender = 6;
-  return defers_acknowledgements_ &&
-                 kSendersPerLateSender * missing_marker_counts_[stage] > senders_[stage].size()
-             ? AcknowledgementMode::kDeferred
+  return kSendersPerLateSender * missing_marker_counts_[stage] > senders_[stage].size()
+             ? links_.get_early_frame_mode()
              : AcknowledgementMode::kPrompt;
 }
 
@@ -91,6 +85,7 @@ RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slo
 void RoundExchange::enable_watermarks() {
   // A prefix has many sources, so an earlier watermark would seal few prefixes.
   constexpr std::size_t kReportsPerMissingReport = 8;
+  watermark_frame_budget_ = links_.get_round_duration() / node_.tuning.round_time_per_watermark;
   std::size_t marker_count = 0;
   for (const std::size_t count : missing_marker_counts_) {
     watermarks_.emplace_back().max_missing_count =
@@ -118,6 +113,9 @@ void RoundExchange::send_watermarks() {
     missing_count += missing_marker_counts_[stage - 1];
     Watermark& watermark = watermarks_[stage];
     if (missing_count == 0 || missing_count > watermark.max_missing_count) continue;
+    const std::size_t frame_count = grid_.get_radices()[stage] - 1;
+    if (frame_count > watermark_frame_budget_) return;
+    watermark_frame_budget_ -= frame_count;
     record_probe("engine.send_watermark");
     send_summary(stage, FrameKind::kRoutedRuns, watermark.summary);
     watermark.summary.Clear();
@@ -143,16 +141,17 @@ void RoundExchange::relay_routed_runs(Slot destination, std::string_view routed_
   append_to_frame(routed_runs, peer.unsent_routed_runs);
   peer.sent_routed_run_bytes += routed_runs.size();
   if (peer.unsent_routed_runs.size() >= node_.memory.frame_size)
-    send_frame(peer, FrameKind::kRoutedRuns, 0);
+    send_frame(peer, FrameKind::kRoutedRuns, 0, links_.get_early_frame_mode());
 }
 
 void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
                                AcknowledgementMode mode) {
-  const FrameTrailer trailer{.round = round_,
-                             .routed_run_bytes = peer.sent_routed_run_bytes,
-                             .kind = kind,
-                             .acknowledgement_mode = mode,
-                             .summary_size = static_cast<std::uint32_t>(summary_size)};
+  const FrameTrailer trailer{
+      .round = round_,
+      .routed_run_bytes = peer.sent_routed_run_bytes,
+      .kind = kind,
+      .acknowledgement_mode = peer.is_measured ? AcknowledgementMode::kPrompt : mode,
+      .summary_size = static_cast<std::uint32_t>(summary_size)};
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_routed_runs, {})});
 }
 
@@ -181,16 +180,16 @@ void RoundExchange::send_summary(std::size_t stage, FrameKind kind, wire::RoundS
   std::map<Slot, wire::RoundSummary> additions = take_addressed_fields(stage, summary);
   const std::string common_bytes = summary.SerializeAsString();
   summary.MergeFrom(additions[slot_]);
-  const AcknowledgementMode mode = kind != FrameKind::kEndMarker && defers_acknowledgements_
-                                       ? AcknowledgementMode::kDeferred
-                                       : choose_acknowledgement_mode(stage);
+  const AcknowledgementMode mode = kind == FrameKind::kEndMarker
+                                       ? choose_acknowledgement_mode(stage)
+                                       : links_.get_early_frame_mode();
   for (auto& [slot, peer] : peers_) {
     if (peer.stage != stage || !peer.is_receiver) continue;
     std::string bytes = common_bytes;
     // Concatenated messages parse as their merge.
     additions[slot].AppendToString(&bytes);
     append_to_frame(bytes, peer.unsent_routed_runs);
-    send_frame(peer, kind, bytes.size(), peer.is_measured ? AcknowledgementMode::kPrompt : mode);
+    send_frame(peer, kind, bytes.size(), mode);
   }
 }
 
@@ -235,7 +234,7 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
     throw CorruptDataError(fmt::format("round={}: unexpected frame from node {}", round_, sender));
   }
   Peer& peer = peers_.at(sender_slot->second);
-  peer.uncredited_bytes += count_credit_bytes(frame);
+  uncredited_bytes_[sender_slot->second] += count_credit_bytes(frame);
 
   std::string_view payload = frame.payload;
   const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);
@@ -275,10 +274,12 @@ void RoundExchange::grant_credits() {
       first_open_stage = std::max(first_open_stage, peer.stage);
     }
   }
-  for (auto& [slot, peer] : peers_) {
-    if (peer.uncredited_bytes == 0 || peer.stage < first_open_stage) continue;
-    links_.grant_credit(peer.node_id, std::exchange(peer.uncredited_bytes, 0));
-  }
+  std::erase_if(uncredited_bytes_, [&](const auto& entry) {
+    const Peer& peer = peers_.at(entry.first);
+    if (peer.stage < first_open_stage) return false;
+    links_.grant_credit(peer.node_id, entry.second);
+    return true;
+  });
 }
 
 std::optional<wire::RoundSummary> RoundExchange::advance_stages() {

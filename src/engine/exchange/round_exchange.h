@@ -34,8 +34,6 @@ class RoundExchange {
 
   // Without this call, which every member makes first, no member becomes sealed.
   void enable_watermarks();
-  // Call it first. `are_permitted` requires that every member takes part in the next round.
-  void set_deferred_acknowledgements(bool are_permitted);
   // By slot.
   [[nodiscard]] const std::vector<bool>& get_sealed_slots() const { return sealed_slots_; }
 
@@ -64,7 +62,6 @@ class RoundExchange {
     std::string unsent_routed_runs;
     std::uint64_t sent_routed_run_bytes = 0;
     std::uint64_t received_routed_run_bytes = 0;
-    std::uint64_t uncredited_bytes = 0;
     std::optional<wire::RoundSummary> summary;
   };
 
@@ -78,8 +75,7 @@ class RoundExchange {
   void watch_senders(std::size_t stage);
   [[nodiscard]] AcknowledgementMode choose_acknowledgement_mode(std::size_t stage) const;
   void relay_routed_runs(Slot destination, std::string_view routed_runs);
-  void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size,
-                  AcknowledgementMode mode = AcknowledgementMode::kPrompt);
+  void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size, AcknowledgementMode mode);
   // Moves the deliveries and the driver's fields out of `summary`, and returns them by the slot
   // that holds them after `stage`.
   std::map<Slot, wire::RoundSummary> take_addressed_fields(std::size_t stage,
@@ -99,8 +95,8 @@ class RoundExchange {
   Slot slot_;
   std::map<Slot, Peer> peers_;
   std::map<NodeId, Slot> slots_by_node_;
+  std::map<Slot, std::uint64_t> uncredited_bytes_;
   DirectExchange direct_;
-  bool defers_acknowledgements_ = false;
   // By stage: the other senders, in cyclic order from this member on.
   std::vector<std::vector<Slot>> senders_;
   std::vector<std::size_t> missing_marker_counts_;  // By stage.
@@ -110,6 +106,7 @@ class RoundExchange {
   std::vector<bool> marked_slots_;  // They are sealed once their direct frames have arrived.
   std::vector<bool> sealed_slots_;
   std::vector<Watermark> watermarks_;  // By stage; empty unless they are enabled.
+  std::size_t watermark_frame_budget_ = 0;
 };
 
 }  // namespace neroli

@@ -30,7 +30,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   round.exchange =
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot());
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();
-  round.exchange->set_deferred_acknowledgements(round.plan.keeps_members);
+  links_.set_deferred_acknowledgements(round.plan.keeps_members);
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_entries();
   if (table_ && table_->is_draining()) advance_drain();

@@ -53,6 +53,9 @@ struct SearchTuning {
   std::uint64_t slot_cost = 300'000;
   // Larger clusters exchange end markers only along the rows and columns of their grid.
   std::size_t max_mesh_size = 32;
+  // A member sends at most one watermark frame per this much of the last round's duration, because
+  // those frames also delay the members that the round waits for.
+  Duration round_time_per_watermark = std::chrono::milliseconds(16);
   // A round's routed runs for one member bypass the grid from this size on.
   std::size_t min_direct_frame_size = std::size_t{32} << 10;
   // A member with several threads decodes a frame on one of them from this size on.
