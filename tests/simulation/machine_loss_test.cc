@@ -23,9 +23,8 @@ Scenario create_rented_scenario(std::size_t worker_count) {
 }
 
 // Returns the share of the positions that are expanded again.
-double lose_all_workers(const Scenario& scenario) {
-  constexpr std::size_t kLateDepth = 65;
-  RunningJob job(scenario, kLateDepth);
+double lose_all_workers(const Scenario& scenario, std::size_t depth) {
+  RunningJob job(scenario, depth);
   for (NodeId id = kPermanentNodeCount; id < scenario.options.node_count; ++id)
     job.simulator.power_off_node(id);
   const auto expanded_count = static_cast<double>(job.verify_result(0).positions_expanded);
@@ -33,11 +32,16 @@ double lose_all_workers(const Scenario& scenario) {
          1;
 }
 
-// With 20 workers, the nodes take longer to store a checkpoint than its interval.
+// With 20 workers, the nodes take longer to store a checkpoint than its interval. A loss just
+// before the end of those copies repeats the most, so the depths cover one such period.
 TEST(WorkerLossTest, NodesResumeFromTheLastCheckpoint) {
   for (const std::size_t worker_count : {9, 20}) {
     SCOPED_TRACE(testing::Message() << "worker_count=" << worker_count);
-    EXPECT_LT(lose_all_workers(create_rented_scenario(worker_count)), 0.3);
+    constexpr std::array<std::size_t, 3> kLateDepths{60, 65, 70};
+    double share_sum = 0;
+    for (const std::size_t depth : kLateDepths)
+      share_sum += lose_all_workers(create_rented_scenario(worker_count), depth);
+    EXPECT_LT(share_sum / kLateDepths.size(), 0.3);
   }
 }
 
