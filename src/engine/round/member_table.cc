@@ -30,12 +30,14 @@ void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
 
 // Returns the bytes that a member sent in the round, before compression and without relayed bytes.
 std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width,
-                                        bool has_tables) {
+                                        bool has_tables, const SearchTuning& tuning) {
   constexpr std::uint64_t kBytesPerSuccessor = 3;
-  // These count several times: without a lookahead, every member waits while one relays.
-  constexpr std::uint64_t kBytesPerMatrixKey = 7 * kRecordBytesPerKey;
+  // These count several times: without a lookahead, every member waits while one relays. In a wide
+  // round, that is less than the time of the markers that fewer stages add.
+  const std::uint64_t matrix_key_bytes =
+      (width > tuning.max_mesh_size ? 2 : 7) * kRecordBytesPerKey;
   return get_sum(summary.counters(), kSentSuccessorCounter) *
-         (has_tables ? kBytesPerMatrixKey : kBytesPerSuccessor) / width;
+         (has_tables ? matrix_key_bytes : kBytesPerSuccessor) / width;
 }
 
 }  // namespace
@@ -602,8 +604,8 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
   }
   if (summary.written_digests_size() > 0) {
     expanded_record_count_ = get_sum(summary.counters(), kExpandedRecordCounter);
-    state_.set_bytes_per_member(
-        estimate_bytes_per_member(summary, partition_plan_.input_width, state_.table_load() > 0));
+    state_.set_bytes_per_member(estimate_bytes_per_member(
+        summary, partition_plan_.input_width, state_.table_load() > 0, context_->node.tuning));
   }
   const PartitionPlanInput input{.frontier_size = forecast_frontier_size(state_),
                                  .bytes_per_member = state_.bytes_per_member(),
