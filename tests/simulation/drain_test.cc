@@ -89,6 +89,20 @@ TEST_P(DrainTest, RenumberedMemberIsReplayed) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
+TEST_P(DrainTest, LateMembersWithStealTimeLeaveTogether) {
+  Scenario scenario = create_scenario(24);
+  scenario.tuning.positions_per_thread = 1;
+  RunningJob job(scenario, 40);
+  for (const NodeId node_id : {5, 11}) {
+    job.simulator.get_environment(node_id).steal_percent = 50;
+    job.simulator.slow_down_compute(node_id, 8);
+  }
+  expect_single_expansions(job, 0);
+  EXPECT_GE(job.count_probes("engine.retire_for_steal_time"), 2);
+  EXPECT_GT(job.count_probes("engine.remove_member"), 0);
+  EXPECT_EQ(job.count_probes("engine.interrupt_step"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Representations, DrainTest, testing::Bool());
 
 }  // namespace

@@ -23,10 +23,12 @@ class MemberRemovalTest : public ::testing::Test {
   Slot remove_members(std::initializer_list<Slot> slots, Slot own_slot) {
     wire::RoundSummary summary;
     summary.mutable_drained_slots()->Add(slots.begin(), slots.end());
-    return remove_drained_members(summary, {.node_count = 6}, {}, own_slot, state, plan);
+    return remove_drained_members(summary, {.node_count = 6}, {}, own_slot, state, plan,
+                                  draining_slots);
   }
 
   wire::SearchState state;
+  SlotSet draining_slots{1, 3};
   PartitionPlan plan = create_even_partition_plan(5, 0, 6, {});
 };
 
@@ -42,6 +44,19 @@ TEST_F(MemberRemovalTest, LastActiveMemberTakesTheSlot) {
 
 TEST_F(MemberRemovalTest, RemovedMemberIsBeyondTheWidth) {
   EXPECT_GE(remove_members({1, 3}, 3), 3);
+}
+
+TEST_F(MemberRemovalTest, DrainingMemberIsRenumbered) {
+  draining_slots = {1, 4};
+  remove_members({1}, 0);
+  EXPECT_THAT(draining_slots, ElementsAre(1));
+}
+
+TEST_F(MemberRemovalTest, PredictsThePeers) {
+  std::vector<NodeId> peer_ids;
+  for (const wire::MemberId* peer : list_peers_after_removal(state, draining_slots, 4, 6, {}))
+    peer_ids.push_back(peer->node_id());
+  EXPECT_THAT(peer_ids, ElementsAre(100, 102));
 }
 
 TEST_F(MemberRemovalTest, OwnerOfARangeStays) {

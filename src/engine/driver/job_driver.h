@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/balance/steal_detector.h"
 #include "engine/balance/straggler_detector.h"
 #include "engine/driver/exclusion_list.h"
 #include "engine/driver/failure_policy.h"
@@ -77,6 +78,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool is_releasing = false;  // A query about removed members is in flight.
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
+    StealDetector steal_detector;
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
     // Until both this round and this time, members that a narrower step has left out can still be
     // in their last round. The rounds of the others do not wait for them.

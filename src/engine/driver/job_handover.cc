@@ -28,9 +28,19 @@ void JobDriver::request_handover() {
 void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration elapsed) {
   for (const auto& [node_id, duration] :
        attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
-    const Duration timeout = node_id == environment_.node_id ? tuning_.driver_straggler_timeout
-                                                             : tuning_.straggler_timeout;
-    if (duration >= timeout) retire_member(node_id);
+    const bool is_driver = node_id == environment_.node_id;
+    if (duration >= (is_driver ? tuning_.driver_straggler_timeout : tuning_.straggler_timeout))
+      retire_member(node_id, /*interrupts_step=*/is_driver);
+  }
+  const std::vector<NodeId> node_ids =
+      attempt_->steal_detector.add_round(state_, summary, tuning_.driver_straggler_timeout);
+  // Each drain prolongs a round, so later ones leave together. Most machines always stay.
+  if (attempt_->drain.is_draining() || attempt_->interruption_timer ||
+      3 * (state_.members_size() - node_ids.size()) < 2 * std::size_t{state_.share_size()})
+    return;
+  for (const NodeId node_id : node_ids) {
+    record_probe("engine.retire_for_steal_time");
+    retire_member(node_id);
   }
 }
 
@@ -47,9 +57,7 @@ void JobDriver::retire_member(NodeId node_id, bool interrupts_step) {
   } else if (attempt_->interruption_timer) {
     return;
   }
-  if (!interrupts_step && node_id != environment_.node_id &&
-      drain_member(node_id, /*is_straggler=*/true))
-    return;
+  if (!interrupts_step && drain_member(node_id, /*is_straggler=*/true)) return;
   schedule_interruption({});
   request_handover();
 }

@@ -1,6 +1,7 @@
 #include "engine/driver/member_drain.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/member_removal.h"
@@ -25,29 +26,41 @@ std::int64_t MemberDrain::count_available_rounds() const {
 }
 
 void MemberDrain::add_member(NodeId node_id, bool is_straggler, TimePoint now) {
-  if (!leavers_.try_emplace(node_id, now + tuning_.drain_timeout, is_straggler).second ||
-      round_count_ > 0)
-    return;
+  Leaver& leaver = leavers_[node_id];
+  if (!is_straggler && !leaver.deadline) leaver.deadline = now + tuning_.drain_timeout;
+  if (is_draining() || leaver.is_removed) return;
   round_count_ =
       std::clamp<std::int64_t>(count_available_rounds(), 1, is_straggler ? 1 : kMaxRoundCount);
+}
+
+void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state, TimePoint now) {
+  leaver.is_removed = true;
+  removal_step_ = state.step() - 1;
+  if (!leaver.deadline) {
+    // A straggler copies nothing, so its part of a pending checkpoint stays on one machine.
+    requests_checkpoint_ |=
+        state.pending_checkpoint_step() != 0 && is_significant_share(1, state.width(), tuning_);
+  } else if (is_significant_share(++lost_log_count_, state.width(), tuning_) &&
+             is_checkpoint_useful(state, tuning_)) {
+    requests_checkpoint_ = true;
+    leaver.checkpoint_step = state.step();
+    // Short disks never confirm it.
+    leaver.checkpoint_deadline = std::min(*leaver.deadline, now + tuning_.stall_timeout);
+  }
 }
 
 void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed, TimePoint now) {
   round_time_ = round_end_time_ ? (round_time_ + elapsed) / 2 : elapsed;
   round_end_time_ = now;
+  // An idle straggler delays no round.
+  for (const std::uint32_t slot : list_slots(state)) {
+    const NodeId node_id = state.members(static_cast<int>(slot)).node_id();
+    if (slot >= state.width() && !leavers_.at(node_id).deadline) leavers_.erase(node_id);
+  }
   for (auto& [node_id, leaver] : leavers_) {
-    if (leaver.is_removed ||
-        std::ranges::count(state.members(), node_id, &wire::MemberId::node_id) > 0)
-      continue;
-    leaver.is_removed = true;
-    removal_step_ = state.step() - 1;
-    if (leaver.is_straggler || !is_significant_share(++lost_log_count_, state.width(), tuning_) ||
-        !is_checkpoint_useful(state, tuning_))
-      continue;
-    requests_checkpoint_ = true;
-    leaver.checkpoint_step = state.step();
-    // Short disks never confirm it.
-    leaver.checkpoint_deadline = std::min(leaver.deadline, now + tuning_.stall_timeout);
+    if (!leaver.is_removed &&
+        std::ranges::count(state.members(), node_id, &wire::MemberId::node_id) == 0)
+      record_removal(leaver, state, now);
   }
   if (state.pending_checkpoint_step() == state.step()) {
     lost_log_count_ = 0;
@@ -66,7 +79,7 @@ std::vector<std::uint32_t> MemberDrain::list_slots(const wire::SearchState& stat
 
 void MemberDrain::add_directives(const wire::SearchState& state, wire::RoundSummary& directives) {
   if (requests_checkpoint_) directives.set_requests_checkpoint(true);
-  if (round_count_ == 0) return;
+  if (!is_draining()) return;
   for (const std::uint32_t slot : list_slots(state)) directives.add_draining_slots(slot);
   directives.set_drain_round_count(round_count_);
   round_count_ = std::max(round_count_ - 1, 1U);
@@ -90,13 +103,12 @@ bool MemberDrain::needs_handover(const wire::SearchState& state, TimePoint now) 
   if (slots.back() >= state.width() || state.width() < slots.size() + kMinWidthAfterRemoval ||
       is_search_ended(state) || !round_end_time_)
     return true;
-  const Duration max_round_time =
-      std::max(tuning_.interruption_delay, kOverdueRoundFactor * round_time_);
-  const auto is_late = [now](const auto& entry) {
-    return !entry.second.is_removed && now >= entry.second.deadline;
-  };
-  return count_available_rounds() < 1 || now - *round_end_time_ > max_round_time ||
-         std::ranges::any_of(leavers_, is_late);
+  const bool are_rounds_long = count_available_rounds() < 1 ||
+                               now - *round_end_time_ > std::max(tuning_.interruption_delay,
+                                                                 kOverdueRoundFactor * round_time_);
+  return std::ranges::any_of(std::views::values(leavers_), [&](const Leaver& leaver) {
+    return !leaver.is_removed && leaver.deadline && (are_rounds_long || now >= *leaver.deadline);
+  });
 }
 
 }  // namespace neroli

@@ -17,8 +17,8 @@ class MemberDrain {
  public:
   explicit MemberDrain(const SearchTuning& tuning) : tuning_(tuning) {}
 
-  // Does nothing if `node_id` is already leaving. The ranges of a straggler move in one round,
-  // because each round with them waits for it. Its log stays available.
+  // A straggler has no deadline until it is added again for a stop. Its ranges move in one round,
+  // because each round with them waits for it, and its log stays available.
   void add_member(NodeId node_id, bool is_straggler, TimePoint now);
   // Forgets a removed member, which can then exit, or join again.
   void release_member(NodeId node_id) { leavers_.erase(node_id); }
@@ -27,9 +27,10 @@ class MemberDrain {
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives);
 
   [[nodiscard]] bool contains(NodeId node_id) const { return leavers_.contains(node_id); }
-  // Returns true if `node_id` has been leaving for drain_timeout. Precondition: contains(node_id).
+  [[nodiscard]] bool is_draining() const { return round_count_ > 0; }
+  // Returns true if `node_id` has been stopping for drain_timeout. Precondition: contains(node_id).
   [[nodiscard]] bool is_overdue(NodeId node_id, TimePoint now) const {
-    return now >= leavers_.at(node_id).deadline;
+    return now >= leavers_.at(node_id).deadline.value_or(TimePoint::max());
   }
   // Returns true if the members that are not yet removed need a handover instead.
   [[nodiscard]] bool needs_handover(const wire::SearchState& state, TimePoint now) const;
@@ -41,14 +42,14 @@ class MemberDrain {
 
  private:
   struct Leaver {
-    TimePoint deadline;
-    bool is_straggler = false;
+    std::optional<TimePoint> deadline;  // Only if it stops.
     bool is_removed = false;
     // A removed one stays until this checkpoint is confirmed, or until that time.
     std::uint64_t checkpoint_step = 0;
     TimePoint checkpoint_deadline = {};
   };
 
+  void record_removal(Leaver& leaver, const wire::SearchState& state, TimePoint now);
   [[nodiscard]] std::vector<std::uint32_t> list_slots(const wire::SearchState& state) const;
   // Returns the number of rounds that can move ranges within drain_timeout.
   [[nodiscard]] std::int64_t count_available_rounds() const;

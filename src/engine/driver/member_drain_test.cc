@@ -72,6 +72,24 @@ TEST_F(MemberDrainTest, IdleMemberNeedsAHandover) {
   EXPECT_TRUE(drain.needs_handover(state, now));
 }
 
+TEST_F(MemberDrainTest, StragglerNeedsNoHandoverUntilItStops) {
+  run_round(1min);
+  drain.add_member(102, /*is_straggler=*/true, now);
+  EXPECT_EQ(run_round(1min).drain_round_count(), 1);
+  EXPECT_FALSE(drain.needs_handover(state, now));
+  drain.add_member(102, /*is_straggler=*/false, now);
+  EXPECT_TRUE(drain.needs_handover(state, now));
+}
+
+TEST_F(MemberDrainTest, StragglerThatBecomesIdleStays) {
+  run_round();
+  drain.add_member(103, /*is_straggler=*/true, now);
+  state.set_width(3);
+  run_round();
+  EXPECT_FALSE(drain.is_draining());
+  EXPECT_FALSE(drain.needs_handover(state, now));
+}
+
 TEST_F(MemberDrainTest, StoppingMemberWaitsForTheCheckpointThatReplacesItsLog) {
   state.set_checkpoint_step(1);
   run_round();

@@ -235,12 +235,13 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();
 
-  // member_departure.cc: the start of a leaving member's round.
+  // member_departure.cc: the start of a round in which members leave.
 
   void hand_over_entries();
   [[nodiscard]] EntryList list_unsent_trace_entries() const;
   // Sends a part of the trace entries, or reports that nothing is left.
   void advance_drain();
+  void request_future_links();
 
   Environment& environment_;
   NodeResources node_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/balance/member_removal.h"
 #include "engine/member/attempt_member.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/evacuation.h"
@@ -76,8 +77,18 @@ void AttemptMember::advance_drain() {
   report.add_drained_slots(slot);
   // The others would confirm the pending checkpoint without this member's part.
   const std::uint64_t checkpoint_step = table_->get_state().pending_checkpoint_step();
-  if (checkpoint_step != 0 && !job_->copy_sender->has_copies(checkpoint_step))
+  const bool keeps_log = environment_.clock->get_time() < counters_.retired_until;
+  if (checkpoint_step != 0 && !keeps_log && !job_->copy_sender->has_copies(checkpoint_step))
     report.set_requests_checkpoint(true);
+}
+
+// The first packet on an unused link can take seconds.
+void AttemptMember::request_future_links() {
+  for (const wire::MemberId* peer :
+       list_peers_after_removal(table_->get_state(), table_->get_draining_slots(),
+                                table_->get_slot(), node_.node_count, node_.tuning)) {
+    if (!links_.is_link_open(*peer)) links_.request_link(*peer);
+  }
 }
 
 bool AttemptMember::needs_draining_nodes(const wire::QueryActivity& query) const {

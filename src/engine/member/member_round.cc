@@ -33,7 +33,9 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   links_.set_deferred_acknowledgements(round.plan.keeps_members);
 
   if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_entries();
-  if (table_ && table_->is_draining()) advance_drain();
+  if (!table_ || table_->get_draining_slots().empty()) return;
+  table_->get_draining_slots().contains(table.get_slot()) ? advance_drain()
+                                                          : request_future_links();
 }
 
 void AttemptMember::advance_round() {

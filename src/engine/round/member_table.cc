@@ -9,7 +9,6 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
-#include "engine/balance/member_removal.h"
 #include "engine/balance/range_offers.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/protocol/round_summary.h"
@@ -619,10 +618,11 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
   // A narrowing search has left most tables for good.
   if (state_.table_load() > 0 && partition_plan_.output_width < partition_plan_.input_width)
     unprepared_intervals_.clear();
-  is_draining_ = std::ranges::count(summary.draining_slots(), slot_) > 0;
-  if (!is_search_ended(state_))
+  draining_slots_ = {summary.draining_slots().begin(), summary.draining_slots().end()};
+  if (!is_search_ended(state_)) {
     slot_ = remove_drained_members(summary, input, context_->node.tuning, slot_, state_,
-                                   partition_plan_);
+                                   partition_plan_, draining_slots_);
+  }
   report_.Clear();
   admitted_runs_.clear();
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/balance/member_removal.h"
 #include "engine/balance/partition_plan.h"
 #include "engine/resources/attempt_context.h"
 #include "engine/resources/speed_estimate.h"
@@ -37,8 +38,8 @@ class MemberTable final : public RoundTable {
   [[nodiscard]] bool has_large_input() const override;
   [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
 
-  // Returns true if the driver's last report has asked this member to leave.
-  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // Returns the members that the driver's last report has asked to leave.
+  [[nodiscard]] const SlotSet& get_draining_slots() const { return draining_slots_; }
 
   // Returns null unless the members balance tables.
   [[nodiscard]] const std::shared_ptr<const std::vector<KeyWord>>& get_unit_prefixes() const {
@@ -162,7 +163,7 @@ class MemberTable final : public RoundTable {
   IntervalSet unprepared_intervals_{PrefixInterval{}};
   std::uint64_t preparation_nanoseconds_ = 0;  // The work of preparations since the last report.
   std::uint64_t expanded_record_count_ = 0;    // By all members, in the last round.
-  bool is_draining_ = false;
+  SlotSet draining_slots_;
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::uint64_t exchanged_checksum_ = 0;  // Of the received runs, less that of the routed ones.
