@@ -53,7 +53,7 @@ and the IDs differ by at least a third of the cluster. A random receiver would n
 
 | what a leaver holds | what happens to it |
 | --- | --- |
-| Ranges | The balancer moves them in ordinary rounds, or a handover does. |
+| Ranges | The balancer [moves them in ordinary rounds](draining.md), or a handover does. |
 | Trace entries that the solution still needs | It sends all of them to members, within those rounds, because they can lack a copy. |
 | Its part of the checkpoint, and another's copy | The other holder copies each again when the leaver disconnects. |
 | Output entries | They leave with it. A later failure then replays two shares instead of one. A retired member keeps them, and stays a source. |

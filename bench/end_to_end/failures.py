@@ -272,19 +272,23 @@ class FailureBenchmark:
     def measure_stopped_node(self) -> Json:
         min_count = self.arguments.fraction * self.workload.expected["reachable_positions"]
         row: Json = {}
+        depth_times: dict[int, float] = {}  # From the signal on.
         with self.run_cluster("stop-node", 0, extra_node_count=1) as cluster:
+            process = cluster.processes[f"node-{cluster.node_count // 2}"]
 
             def stop_node(progress: Json) -> bool:
-                if row or progress.get("positions_so_far", 0) < min_count:
-                    return False
-                process = cluster.processes[f"node-{cluster.node_count // 2}"]
-                start_time = time.monotonic()
-                process.terminate()
-                process.wait()
-                row["stop_seconds"] = time.monotonic() - start_time
-                return True
+                is_due = not depth_times and progress.get("positions_so_far", 0) >= min_count
+                if is_due:
+                    process.terminate()
+                if is_due or depth_times:
+                    depth_times.setdefault(progress.get("depth", 0), time.monotonic())
+                if depth_times and process.poll() is not None:
+                    row.setdefault("stop_seconds", time.monotonic() - min(depth_times.values()))
+                return is_due
 
-            return self.run_job(cluster, stop_node) | row
+            result = self.run_job(cluster, stop_node)
+        gaps = [end - start for start, end in itertools.pairwise(depth_times.values())]
+        return result | row | {"longest_depth_seconds": max(gaps, default=0.0)}
 
     def measure_small_jobs(self, *, loses_node: bool) -> Json:
         """Times Huarong Dao beside large jobs. With `loses_node`, a node is destroyed halfway."""

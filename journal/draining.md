@@ -1,0 +1,54 @@
+# Draining
+
+**Problem.** On 499 one-core machines, one SIGTERM at the widest depth of `stairwell-piece` paused the search for 25 s, and one retirement cost 35 s. The step was interrupted, the attempt ended,
+and the leaver alone sent all its runs, candidates and retained input included, for 11 s. A continuation and a checkpoint followed. In depths of 0.2 s, a retirement still cost about 1 s, for the invitation and the replay.
+
+## Options
+
+| option | what remains of the cost | verdict |
+| --- | --- | --- |
+| A handover, as [before](leaving-within-a-step.md) | All of it | Kept for idle members, rounds of over 10 s and stalled ones. |
+| Drain the leaver, and then hand over | A step without a lookahead, a barrier, 500 listings, a join, three rounds of replay, and the balancer's forecast: about 1 s and part of a round | Only for the driver, which cannot be replaced within an attempt. |
+| Keep the leaver's slot as a hole in the grid | Each route needs a detour, and the holes accumulate. | Not built. |
+| **Drain it, and renumber the last member into its slot** | The moves, and about 20 new links | Chosen. |
+
+The log needed no change. An entry's slot has only to be unique within its step, and an output entry's destinations are read with the sources of the same step.
+A moving range costs less than a handed-over one, because the other members send its candidates straight to the new owner.
+
+`spec/drain.pml` has the rules. Two came from writing it: a member is drained only in a round *after* its last copy of a trace entry, because the driver can start a trace before the receiver has ended that round;
+and a member with an uncopied part of the pending checkpoint must replace that checkpoint, because the others would confirm it. The simulator found one mistake: `MemberTable` counted the copies in the checksum of the step's runs.
+
+**The release.** A stopping member exits when no member awaits it, no trace runs, and, if its log is [a significant share](logging-and-leaving.md), a later checkpoint is confirmed. That wait ends after 10 s, because short disks confirm none.
+
+## The pause
+
+PAUSE_TABLE
+
+## Stragglers
+
+The traces of 499 machines show that a few machines with much steal time are last in most rounds, for 30 to 150 s each. The old detector retired two of them, late. It compares a member with the second
+slowest, so several slow ones hide each other, and it needs consecutive slow rounds, whereas a paused machine is late in perhaps every third.
+
+`StealDetector` instead sums each member's delay beyond the 90th percentile, in rounds, with a decay. I replayed the traces against variants of that rule. The table has the sum over the rounds of the last remaining member's busy time,
+with a lag of three rounds, at most one removal per four rounds and at most 15% removed. **It is a model:** it omits the cost of the removals, the work that the others inherit, and the gain from better relays.
+
+| evidence; decay; threshold; limit per round | half of the deep tray, mean of 8 runs | members; removals | the whole tray, positions | `stairwell-piece` to depth 42 |
+| --- | --: | --- | --: | --: |
+| No removal | 13.0 s | | 25.2 s | 47.4 s |
+| Delay; 0.75; 1.2; 1 | 9.8 s | 41; 19 | 21.9 s | 37.5 s |
+| Delay; 0.9; 1.2; 1 | 9.3 s | 61; 21 | 21.2 s | 37.2 s |
+| Delay; 0.9; 2; 1 | 10.1 s | 31; 17 | 21.9 s | 40.3 s |
+| Delay; 0.9; 4; 4 | 10.8 s | 17; 12 | 22.0 s | 37.5 s |
+| Steal time; 0.9; 2; 1 | 10.0 s | 61; 18 | 20.7 s | 40.8 s |
+| The greater of both; 0.9; 2; 1 | 9.2 s | 68; 19 | 20.6 s | 33.1 s |
+
+The delay predicts as well as the steal time, and removes half as many members. But a member is also late if it has more work, and removing the owner of a heavy band would remove one owner after another.
+So the delay decides, with a threshold of 1.5, and steal time is a precondition. That combination was not replayed. Among few members the threshold is higher, up to 9.5 of a possible 10 among four, so the balancer acts first.
+
+The rule does not estimate the work that remains. A search narrows before it ends, and a straggler that becomes idle stays.
+
+## Limits
+
+- A drain takes three rounds from the decision: one each for the directive, the plan and the move. Stragglers delay all three.
+- A straggler sends its trace entries too, so that it can later stop at once.
+- A drain does not replace the leaver with an idle member. The width follows by its usual rule.
