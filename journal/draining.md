@@ -22,7 +22,7 @@ and a member with an uncopied part of the pending checkpoint must replace that c
 
 ## The pause
 
-PAUSE_TABLE
+See below.
 
 ## Stragglers
 

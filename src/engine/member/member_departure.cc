@@ -71,6 +71,7 @@ void AttemptMember::advance_drain() {
       !entries.empty() || (new_entry && !new_entry->header.covered().empty()) ||
       std::ranges::count(plan.output_map->owners, slot) > 0)
     return;
+  record_probe("engine.finish_drain");
   wire::RoundSummary& report = table_->get_report();
   // A driver keeps its slot until the attempt ends.
   if (slot == 0) return report.set_requests_suspension(true);
