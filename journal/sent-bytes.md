@@ -91,3 +91,10 @@ The conversion round of `stairwell-piece` took a median member 0.74 s, and the l
 overflowed its per-thread cache. The words of a batch now share one array, and the bits are sorted as integers. That took 3,160 samples to about 2,250 on `sliding-piece-2g`.
 Each run was also a task, which wrote runs for up to all owners, so small runs now share one, and lose their duplicates first. That part was not timed by itself.
 The rest is the decoding of keys and the walks through the word graph. Sharing the walks of equal halves would save at most 0.3 s per search, and was not built.
+
+## Fixed costs
+
+In a thin depth of a deep tray on 500 members, a run has about 200 bytes, and the allocator and the handling of runs took a quarter of the samples of `balance_benchmark`.
+A writer of records gave each owner two buffers, of 19 KB or more. Its owners now share one, which saves a sixth of the allocator's time, or 3% of such a depth. No other item is above 2%.
+
+The sealed lookahead was left as it is. On 499 machines, a search without it took as long, because a round's last member has had none.

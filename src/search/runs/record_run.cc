@@ -95,12 +95,10 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
     throw RepresentationError(fmt::format("a record of {} bytes exceeds the limit of {}",
                                           record_size, kMaxSearchRecordBytes));
   const std::uint32_t owner = partition_map_.find_owner(prefix);
-  Run& open_run = open_runs_[owner];
   // A large record is copied only once, into a run of its own.
   const bool is_large = record_size > kRunPayloadSizeLimit / 2;
-  if (is_large || open_run.payload.size() + record_size > kRunPayloadSizeLimit)
-    close_run(owner, open_run);
-  Run& run = is_large ? output_.emplace_back(OwnedRun{owner, {}}).run : open_run;
+  if (is_large || open_run_.payload.size() + record_size > kRunPayloadSizeLimit) close_runs();
+  Run& run = is_large ? output_.emplace_back(OwnedRun{owner, {}}).run : open_run_;
   if (is_large) {
     run.payload = allocate_payload(record_size);
   } else {
@@ -111,6 +109,7 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
       run.payload.swap(larger.append(run.payload));
     }
     run.chunks.reserve(kInitialChunkCount);
+    open_records_.reserve(kInitialChunkCount);
   }
   run.append_chunk({prefix, prefix}, {}, {});
   append_prefetching(run.payload, payload);
@@ -120,29 +119,51 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
   run.chunks.back().payload_size = record_size;
   run.chunks.back().key_count = digest.count;
   run.digest += digest;
+  if (!is_large)
+    open_records_.push_back(
+        {owner, static_cast<std::uint32_t>(open_records_.size()), digest.checksum});
 }
 
 void RecordWriter::finish_runs() {
-  for (auto& [owner, run] : open_runs_) {
-    close_run(owner, run);
-    if (pool_ != nullptr) pool_->return_buffer(std::move(run.payload));
-  }
-  open_runs_.clear();
+  close_runs();
+  std::string payload = std::exchange(open_run_.payload, {});
+  if (pool_ != nullptr) pool_->return_buffer(std::move(payload));
 }
 
-void RecordWriter::close_run(std::uint32_t owner, Run& run) {
-  if (run.chunks.empty()) return;
-  Run closed_run{std::exchange(run.digest, {}), run.chunks, {}};
-  const std::size_t size = run.payload.size();
-  if (PayloadPool::is_fitting(run.payload, size)) {
-    closed_run.payload.swap(run.payload);
-  } else {
-    closed_run.payload = allocate_payload(size);
-    append_prefetching(closed_run.payload, run.payload);
+void RecordWriter::close_runs() {
+  if (!std::ranges::is_sorted(open_records_, {}, &OpenRecord::owner))
+    std::ranges::stable_sort(open_records_, {}, &OpenRecord::owner);
+  for (auto first = open_records_.begin(); first != open_records_.end();) {
+    const std::uint32_t owner = first->owner;
+    const auto end = std::find_if(first, open_records_.end(),
+                                  [&](const OpenRecord& record) { return record.owner != owner; });
+    const std::span records(std::exchange(first, end), end);
+    const bool takes_payload = records.size() == open_records_.size() &&
+                               PayloadPool::is_fitting(open_run_.payload, open_run_.payload.size());
+    output_.push_back({owner, takes_payload ? Run{open_run_.digest, open_run_.chunks,
+                                                  std::exchange(open_run_.payload, {})}
+                                            : copy_records(records)});
   }
-  output_.push_back({owner, std::move(closed_run)});
-  run.chunks.clear();
-  run.payload.clear();
+  open_records_.clear();
+  open_run_.digest = {};
+  open_run_.chunks.clear();
+  open_run_.payload.clear();
+}
+
+Run RecordWriter::copy_records(std::span<const OpenRecord> records) const {
+  std::size_t size = 0;
+  for (const OpenRecord& record : records)
+    size += open_run_.chunks[record.chunk_index].payload_size;
+  Run run{.digest = {}, .chunks = {}, .payload = allocate_payload(size)};
+  run.chunks.reserve(records.size());
+  for (const OpenRecord& record : records) {
+    const Chunk& chunk = open_run_.chunks[record.chunk_index];
+    run.append_chunk({chunk.first_prefix, chunk.last_prefix}, {},
+                     {chunk.key_count, record.checksum});
+    run.chunks.back().payload_size = chunk.payload_size;
+    append_prefetching(run.payload, get_chunk_slice(open_run_, chunk).payload);
+  }
+  return run;
 }
 
 std::string RecordWriter::allocate_payload(std::size_t size) const {

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -62,13 +61,22 @@ class RecordWriter {
   void finish_runs();
 
  private:
-  void close_run(std::uint32_t owner, Run& run);
+  struct OpenRecord {
+    std::uint32_t owner = 0;
+    std::uint32_t chunk_index = 0;  // In open_run_.
+    std::uint64_t checksum = 0;
+  };
+
+  void close_runs();
+  [[nodiscard]] Run copy_records(std::span<const OpenRecord> records) const;
   [[nodiscard]] std::string allocate_payload(std::size_t size) const;
 
   const PartitionMap& partition_map_;
   std::vector<OwnedRun>& output_;
   PayloadPool* pool_;
-  std::map<std::uint32_t, Run> open_runs_;
+  // All owners share it, because a step can have hundreds, with a few small records each.
+  Run open_run_;
+  std::vector<OpenRecord> open_records_;
 };
 
 }  // namespace neroli

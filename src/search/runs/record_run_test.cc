@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/errors.h"
 
 namespace neroli {
@@ -19,6 +22,33 @@ Run write_single_record(std::string_view payload, std::string_view payload_tail 
 TEST(RecordRunTest, RefusesARecordThatFitsInNoMessage) {
   EXPECT_THROW(write_single_record(std::string(kMaxSearchRecordBytes, 'a'), "b"),
                RepresentationError);
+}
+
+TEST(RecordRunTest, InterleavedOwnersGetTheirRecordsInAscendingRuns) {
+  const PartitionMap map{{0, 10, 20, 30}, {1, 0, 1, 2}};
+  const auto create_payload = [](KeyWord prefix) {
+    return std::string(prefix == 25 ? 200'000 : 500 * prefix, static_cast<char>(prefix));
+  };
+  std::vector<OwnedRun> runs;
+  RecordWriter writer(map, runs);
+  for (KeyWord prefix = 0; prefix < 60; ++prefix)
+    writer.append_record(prefix, create_payload(prefix));
+  writer.finish_runs();
+  std::vector<KeyWord> prefixes;
+  for (const auto& [owner, run] : runs) {
+    EXPECT_TRUE(std::ranges::is_sorted(run.chunks, {}, &Chunk::first_prefix));
+    KeyDigest digest;
+    for (const Chunk& chunk : run.chunks) {
+      const KeyWord prefix = prefixes.emplace_back(chunk.first_prefix);
+      EXPECT_EQ(owner, map.find_owner(prefix));
+      EXPECT_EQ(chunk.key_offset, digest.count);
+      EXPECT_EQ(get_chunk_slice(run, chunk).payload, create_payload(prefix));
+      digest += compute_record_digest({prefix, create_payload(prefix)});
+    }
+    EXPECT_EQ(run.digest, digest);
+  }
+  std::ranges::sort(prefixes);
+  EXPECT_TRUE(std::ranges::equal(prefixes, std::views::iota(KeyWord{0}, KeyWord{60})));
 }
 
 TEST(RecordRunTest, DigestCoversThePayload) {
