@@ -40,12 +40,12 @@ struct GapArrays {
   std::uint32_t* long_gaps = nullptr;
 };
 
-HWY_INLINE Part load_bytes(const std::uint8_t* bytes) {
+HWY_INLINE Part load_widened_bytes(const std::uint8_t* bytes) {
   return hn::PromoteTo(PartTag(), hn::LoadU(ByteTag(), bytes));
 }
 
 // Precondition: the lanes are below 256. With AVX3_DL, TruncateTo is wrong in Highway 1.0.3.
-HWY_INLINE void store_bytes(Part part, std::uint8_t* bytes) {
+HWY_INLINE void store_narrowed_bytes(Part part, std::uint8_t* bytes) {
   hn::StoreU(hn::DemoteTo(ByteTag(), hn::BitCast(hn::RebindToSigned<PartTag>(), part)), ByteTag(),
              bytes);
 }
@@ -117,9 +117,10 @@ HWY_INLINE void append_gaps(std::uint32_t last_address, RecordWords addresses, G
     const Part codes =
         hn::Min(hn::Add(heads, hn::ShiftRight<8>(excesses)), broadcast_word(kLongCode));
     const auto [medium_lanes, long_lanes] = find_continued_codes(codes);
-    store_bytes(codes, arrays.codes + index);
-    store_bytes(permute_selected<false>(hn::And(excesses, broadcast_word(255)), medium_lanes),
-                arrays.low_bytes);
+    store_narrowed_bytes(codes, arrays.codes + index);
+    store_narrowed_bytes(
+        permute_selected<false>(hn::And(excesses, broadcast_word(255)), medium_lanes),
+        arrays.low_bytes);
     store_part(permute_selected<false>(gaps, long_lanes), arrays.long_gaps);
     arrays.low_bytes += hwy::PopCount(medium_lanes);
     arrays.long_gaps += hwy::PopCount(long_lanes);
@@ -170,8 +171,9 @@ HWY_INLINE GapArrays copy_gap_arrays(std::string_view bytes, std::size_t positio
 HWY_INLINE Part take_gaps(GapArrays& arrays, Part codes) {
   const auto [medium_lanes, long_lanes] = find_continued_codes(codes);
   const Part heads = hn::Min(codes, broadcast_word(kFirstMediumCode));
-  const Part gaps = hn::Add(hn::Add(heads, hn::ShiftLeft<8>(hn::Sub(codes, heads))),
-                            permute_selected<true>(load_bytes(arrays.low_bytes), medium_lanes));
+  const Part gaps =
+      hn::Add(hn::Add(heads, hn::ShiftLeft<8>(hn::Sub(codes, heads))),
+              permute_selected<true>(load_widened_bytes(arrays.low_bytes), medium_lanes));
   const Part long_gaps = permute_selected<true>(load_part(arrays.long_gaps), long_lanes);
   arrays.low_bytes += hwy::PopCount(medium_lanes);
   arrays.long_gaps += hwy::PopCount(long_lanes);
@@ -195,7 +197,7 @@ HWY_INLINE std::size_t read_words(GapArrays arrays, std::size_t position_count,
     const auto keep_positions = [&](Part part) HWY_ATTR {
       return keep_first_words(part, index, position_count);
     };
-    const Part gaps = take_gaps(arrays, keep_positions(load_bytes(arrays.codes + index)));
+    const Part gaps = take_gaps(arrays, keep_positions(load_widened_bytes(arrays.codes + index)));
     const Part differences = hn::Add(gaps, one);
     const Part addresses = add_prefix_sums(differences, last_address);
     // An address that does not ascend has a huge gap, and starts a panel.
