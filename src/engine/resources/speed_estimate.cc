@@ -9,7 +9,8 @@
 namespace neroli {
 namespace {
 
-// A machine stays slow for tens of seconds, so a long round says more about the next ones.
+// A machine stays slow for tens of seconds, so a long, slow round says more about the next ones. It
+// regains its work slowly, because it often slows down again.
 constexpr double kMemoryNanoseconds = 3e9;
 constexpr double kMinCostWeight = 0.12;
 constexpr double kMaxCostWeight = 0.4;
@@ -41,9 +42,9 @@ void SpeedEstimate::add_round(std::uint64_t load, Duration thread_time, std::siz
   // The measured time would give a pause the greatest weight.
   const double expected_nanoseconds =
       mean_cost_ * static_cast<double>(load) / static_cast<double>(thread_count);
-  mean_cost_ +=
-      mean_cost_ * (ratio - 1) *
+  const double slowdown_weight =
       std::clamp(expected_nanoseconds / kMemoryNanoseconds, kMinCostWeight, kMaxCostWeight);
+  mean_cost_ += mean_cost_ * (ratio - 1) * (ratio > 1 ? slowdown_weight : kMinCostWeight);
   deviation_ += (std::abs(ratio - 1) - deviation_) * kDeviationWeight;
 }
 

@@ -48,12 +48,14 @@ TEST_F(SpeedEstimateTest, TwoSlowRoundsSetSpeedOfFasterOne) {
   EXPECT_NEAR(estimate.get_speed(), kSpeed / 10.0, kSpeed / 100.0);
 }
 
-TEST_F(SpeedEstimateTest, FollowsLongRoundsWithinThree) {
+TEST_F(SpeedEstimateTest, LongRoundsLowerSpeedFasterThanTheyRaiseIt) {
   SpeedEstimate short_estimate = estimate;
   add_rounds(short_estimate, 3, 20);
   EXPECT_GT(short_estimate.get_speed(), kSpeed * 65 / 100);
   add_rounds(estimate, 3, 20, 100'000'000);
   EXPECT_LT(estimate.get_speed(), kSpeed * 55 / 100);
+  add_rounds(estimate, 3, 10, 100'000'000);
+  EXPECT_LT(estimate.get_speed(), kSpeed * 65 / 100);
 }
 
 TEST_F(SpeedEstimateTest, SmallRoundsShowOnlySpeedups) {
