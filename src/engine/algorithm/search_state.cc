@@ -383,6 +383,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.clear_has_seeds();
   state.set_width(next_width);
   if (summary.share_size() > 0) state.set_share_size(summary.share_size());
+  if (summary.round_cost_percent() > 0) state.set_round_cost_percent(summary.round_cost_percent());
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
 
   if (summary.exceeds_position_limit()) {
@@ -468,6 +469,10 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
   return estimate_table_size(state) +
          std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
                   count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
+}
+
+bool is_frontier_growing(const wire::SearchState& state) {
+  return get_frontier_size(state) > get_digest(state.expected_digests(), kOlderRole).count;
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {

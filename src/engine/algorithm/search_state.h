@@ -63,6 +63,9 @@ bool has_search_failed(const wire::SearchState& state);
 // Returns the key count of the last completed depth: its positions, or the weight of its records.
 std::uint64_t get_frontier_size(const wire::SearchState& state);
 
+// Returns true if the last completed depth has more keys than its predecessor.
+bool is_frontier_growing(const wire::SearchState& state);
+
 // Returns the node IDs of the members, by slot.
 std::vector<NodeId> list_member_node_ids(const wire::SearchState& state);
 

@@ -44,6 +44,8 @@ struct PartitionPlanInput {
   std::size_t member_count = 1;
   std::size_t node_count = 1;
   std::uint32_t thread_count = 1;
+  std::uint32_t round_cost_percent = 0;  // See SearchState.
+  bool is_growing = false;
   bool has_tables = false;
   bool is_reversion = false;           // The next round is one; see conversion_policy.h.
   std::uint64_t work_nanoseconds = 0;  // Of the last step. 0 without tables.

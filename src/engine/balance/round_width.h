@@ -6,6 +6,9 @@
 
 namespace neroli {
 
+// The square root of the width that SearchTuning::positions_per_thread refers to.
+inline constexpr std::uint64_t kReferenceWidthRoot = 16;
+
 // Returns the width, at most input.member_count, at which a round takes the least time.
 std::uint64_t find_fastest_width(const PartitionPlanInput& input, const SearchTuning& tuning);
 

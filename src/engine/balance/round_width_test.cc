@@ -30,6 +30,18 @@ TEST(RoundWidthTest, NarrowsOnlyIfThatRepaysTheTables) {
   EXPECT_EQ(choose_width_of_64(200), 16) << "the fastest width is 20, and a row has 8 slots";
 }
 
+TEST(RoundWidthTest, MeasuredCostNarrowsOnlyShrinkingSearchWithoutTables) {
+  PartitionPlanInput input{.frontier_size = 20'000'000, .member_count = 600, .node_count = 600};
+  EXPECT_EQ(choose_width(600, input, {}), 600);
+  input.round_cost_percent = 800;
+  EXPECT_EQ(choose_width(600, input, {}), 50);
+  input.is_growing = true;
+  EXPECT_EQ(choose_width(600, input, {}), 600);
+  input.is_growing = false;
+  input.has_tables = true;
+  EXPECT_EQ(choose_width(600, input, {}), 600);
+}
+
 TEST(RoundWidthTest, FirstRowFillsBeforeTheOthers) {
   EXPECT_EQ(choose_width_of_600(1, 1'000'000'000), 25);
   EXPECT_EQ(choose_width_of_600(25, 1'000'000'000), 600);

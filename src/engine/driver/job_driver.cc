@@ -138,6 +138,7 @@ wire::RoundSummary JobDriver::take_directives() {
   attempt_->snapshot_schedule.add_directives(state_, directives);
   attempt_->drain.add_directives(state_, directives);
   share_.add_directives(state_, environment_.clock->get_time(), directives);
+  directives.set_round_cost_percent(round_cost_meter_.get_percent());
   if (attempt_->is_driver_idle) directives.set_is_driver_idle(true);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
@@ -161,6 +162,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
                  state.representation_id() == 0 ? "positions" : "matrices", state.depth());
   }
   retire_stragglers(summary, elapsed);
+  round_cost_meter_.add_round(state_, summary, elapsed);
   state_ = state;
   known_epoch_ = state.epoch();
   is_waiting_for_tables_ = false;

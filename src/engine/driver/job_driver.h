@@ -17,6 +17,7 @@
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
 #include "engine/driver/remote_time_monitor.h"
+#include "engine/driver/round_cost_meter.h"
 #include "engine/driver/search_time.h"
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
@@ -213,6 +214,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   SearchTime search_time_{*environment_.clock};
   ShareTracker share_{tuning_};
   JoinPolicy join_policy_{tuning_};
+  RoundCostMeter round_cost_meter_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;

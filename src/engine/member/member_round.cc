@@ -265,6 +265,8 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
               [this, run, handle_result = std::move(handle_result)](const auto& failure) {
                 if (run->processor_time > Duration::zero())
                   processor_share_.add_task(run->elapsed_time, run->processor_time);
+                add_sum(counters_.pending, kTaskMicrosecondCounter,
+                        run->processor_time / std::chrono::microseconds(1));
                 if (failure) remove_failed_input(run->task, *failure);
                 if (phase_ == Phase::kFailed) {
                   counters_.late_expansion_counts[invite_.driver_boot_id()] +=

@@ -150,6 +150,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_unit_neighbors()->MergeFrom(later.unit_neighbors());
   if (later.has_moves()) *summary.mutable_moves() = later.moves();
   summary.set_share_size(std::max(summary.share_size(), later.share_size()));
+  summary.set_round_cost_percent(
+      std::max(summary.round_cost_percent(), later.round_cost_percent()));
   summary.set_max_width(std::max(summary.max_width(), later.max_width()));
   summary.set_is_driver_idle(summary.is_driver_idle() || later.is_driver_idle());
   summary.set_copies_to_nodes(summary.copies_to_nodes() || later.copies_to_nodes());

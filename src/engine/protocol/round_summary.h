@@ -44,6 +44,7 @@ enum Counter : std::uint8_t {
   kNodeCheckpointCounter,      // The part of kCopiedCheckpointCounter that a node stores.
   kLogGapCounter,              // Members for which SearchLog::has_gap holds.
   kNewStartCounter,            // Starts at depth 0 with Invite.discards_search.
+  kTaskMicrosecondCounter,     // Processor time, in rounds of several members.
 };
 
 // An absent element reads as zero.

@@ -15,6 +15,11 @@ struct SearchTuning {
   // The positions of a depth per thread at a width of 256. A search stays on one node until it has
   // twice as many.
   std::uint64_t positions_per_thread = 70'000;
+  // The measured cost of a round raises that up to this percentage. Beyond it, the cause is more
+  // likely a slow network or an uneven load, which fewer members would make worse.
+  std::uint32_t max_round_cost_percent = 800;
+  // In a smaller depth, the fixed costs of tasks hide the cost of a position.
+  std::uint64_t min_measured_frontier_size = 100'000;
   // A search without a share pauses when it would leave its node, or at this many positions.
   std::uint64_t max_waiting_frontier = 2'000'000;
   // A search keeps revoked machines for this long: moving ranges costs more than sharing the

@@ -41,7 +41,8 @@ bool are_positions_faster(const wire::SearchState& state, const SearchTuning& tu
   const bool narrows = choose_width(state.width(),
                                     {.frontier_size = size,
                                      .member_count = state.width(),
-                                     .thread_count = state.thread_count()},
+                                     .thread_count = state.thread_count(),
+                                     .round_cost_percent = state.round_cost_percent()},
                                     tuning) < state.width();
   const std::uint64_t mean_size = std::midpoint(size, earlier_size) + 1;
   const std::uint64_t decline = narrows ? 0 : (earlier_size - size) / kTrendDepthCount;

@@ -611,7 +611,9 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
                                  .member_count = static_cast<std::size_t>(state_.members_size()),
                                  .node_count = context_->node.node_count,
                                  .thread_count = state_.thread_count(),
-                                 .has_tables = state_.table_load() > 0,
+                                 .round_cost_percent = state_.round_cost_percent(),
+                                 .is_growing = is_frontier_growing(state_),
+                                 .has_tables = state_.table_load() > 0 && !is_reversion(state_),
                                  .is_reversion = is_reversion(state_),
                                  .work_nanoseconds = state_.work_nanoseconds()};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
