@@ -384,6 +384,8 @@ void begin_phase(wire::SearchState& state, const wire::Phase& phase) {
   state.clear_expected_digests();
   state.clear_representation_id();
   state.clear_converted_depth();
+  state.clear_peak_frontier_size();
+  state.clear_deferred_choice_depth();
   state.clear_table_load();
   if (!state.goal_key().empty()) return;
   state.clear_trace_layers();

@@ -165,6 +165,15 @@ void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
     state.set_min_capacity_bytes(summary.min_capacity_bytes());
 }
 
+void record_expected_peak(wire::SearchState& state, const wire::RoundSummary& summary) {
+  if (summary.peak_frontier_size() == 0) return;
+  state.set_peak_frontier_size(summary.peak_frontier_size());
+  if (summary.representation_id() != 0) return;
+  record_probe("engine.defer_conversion");
+  // The members offer their ranges in the next step, and move them in the one after it.
+  state.set_deferred_choice_depth(state.depth() + 1);
+}
+
 void finish_conversion(wire::SearchState& state) {
   if (is_reversion(state)) {
     record_probe("engine.revert_to_positions");
@@ -203,6 +212,7 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
   const SearchPhase& phase = get_search_phase(state);
   const bool has_next_depth = complete_depth(state, summary, context);
+  record_expected_peak(state, summary);
   if (exceeds_position_limit(state, summary, context.invite.options(), has_next_depth)) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
   } else if (!has_next_depth || phase.has_reached_target(state)) {
@@ -245,7 +255,8 @@ void end_step(wire::SearchState& state, const wire::RoundSummary& summary,
 }
 
 // Returns the positions that the tables stand for in the choice of the width. A change of the width
-// builds them again, so a search spreads them out early, and leaves them only far behind its peak.
+// builds them again, so a search takes the width of its peak at once, and leaves them only far
+// behind its peak.
 std::uint64_t estimate_table_size(const wire::SearchState& state) {
   constexpr std::uint64_t kMaxTableLoadPerKey = 400;
   constexpr std::uint64_t kMinDeclineFactor = 8;
@@ -253,9 +264,11 @@ std::uint64_t estimate_table_size(const wire::SearchState& state) {
   constexpr std::uint64_t kNanosecondsPerPosition = 300;
   const bool has_declined =
       kMinDeclineFactor * state.work_nanoseconds() < state.max_work_nanoseconds();
-  return std::min(state.table_load(), has_declined
-                                          ? state.work_nanoseconds() / kNanosecondsPerPosition
-                                          : kMaxTableLoadPerKey * get_frontier_size(state));
+  if (!expects_tables(state)) return 0;
+  if (has_declined)
+    return std::min(state.table_load(), state.work_nanoseconds() / kNanosecondsPerPosition);
+  return std::max(state.peak_frontier_size(),
+                  std::min(state.table_load(), kMaxTableLoadPerKey * get_frontier_size(state)));
 }
 
 }  // namespace
@@ -428,6 +441,12 @@ void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {
   state.set_action(wire::ROUND_ACTION_STEP);
   branch_history(state, branch_id);
   request_checkpoint(state);
+}
+
+bool expects_tables(const wire::SearchState& state) {
+  if (state.representation_id() != 0)
+    return state.table_load() > 0 || state.peak_frontier_size() > 0;
+  return state.peak_frontier_size() > 0 && state.depth() <= state.deferred_choice_depth();
 }
 
 bool is_reversion(const wire::SearchState& state) {

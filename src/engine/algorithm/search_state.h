@@ -50,6 +50,9 @@ void request_checkpoint(wire::SearchState& state);
 // Replaces the conversion at state.step with a step of its input, in a new history.
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id);
 
+// Returns true if the search has a representation with tables, or is widening for one.
+bool expects_tables(const wire::SearchState& state);
+
 // Returns true if the round of `state` converts matrices back to single positions.
 bool is_reversion(const wire::SearchState& state);
 

@@ -99,6 +99,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_uncounted_position_count(
       add_position_counts(summary.uncounted_position_count(), later.uncounted_position_count()));
   summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
+  summary.set_peak_frontier_size(
+      std::max(summary.peak_frontier_size(), later.peak_frontier_size()));
   summary.set_table_load(std::max(summary.table_load(), later.table_load()));
   summary.set_min_capacity_bytes(
       std::max(summary.min_capacity_bytes(), later.min_capacity_bytes()));

@@ -60,6 +60,8 @@ std::span<const std::uint64_t> list_counts_since_conversion(const wire::SearchSt
 bool is_choice_due(const wire::SearchState& state, const AttemptContext& context) {
   if (!may_convert(state) || state.representation_id() != 0) return false;
   const SearchTuning& tuning = context.node.tuning;
+  if (state.deferred_choice_depth() >= std::max<std::uint64_t>(state.depth(), 1))
+    return state.depth() == state.deferred_choice_depth();
   if (state.depth() == tuning.conversion_depth || has_conversion_interval_ended(state, tuning))
     return true;
   const std::span<const std::uint64_t> counts = list_counts_since_conversion(state);
@@ -67,6 +69,30 @@ bool is_choice_due(const wire::SearchState& state, const AttemptContext& context
   return context.prepared->catalog.is_choice_due(
       counts, state.converted_depth() == 0 ? count_phase_positions(state)
                                            : std::reduce(counts.begin(), counts.end()));
+}
+
+// Three trays of 2 to 40 billion positions had 4 to 8 keys per unit of the load.
+std::uint64_t estimate_peak_frontier_size(std::uint64_t table_load) {
+  constexpr std::uint64_t kKeysPerTableLoad = 6;
+  return kKeysPerTableLoad * table_load;
+}
+
+// The two steps that widen the search multiply the conversion's work by the square of the growth.
+bool should_defer_conversion(const wire::SearchState& state, std::uint64_t peak_frontier_size,
+                             const NodeResources& node) {
+  constexpr double kMinSpeedup = 1.5;
+  const std::span<const std::uint64_t> counts = list_counts_since_conversion(state);
+  if (counts.size() < 3 || state.depth() == state.deferred_choice_depth()) return false;
+  const std::uint32_t width = std::max(state.width(), 1U);
+  const std::uint32_t peak_width =
+      choose_width(width,
+                   {.frontier_size = peak_frontier_size,
+                    .member_count = static_cast<std::size_t>(state.members_size()),
+                    .node_count = node.node_count,
+                    .thread_count = state.thread_count()},
+                   node.tuning);
+  const double growth = static_cast<double>(counts.back()) / static_cast<double>(counts.end()[-3]);
+  return peak_width >= kMinSpeedup * std::max(growth, 1.0) * width;
 }
 
 bool is_reversion_due(const wire::SearchState& state, const SearchTuning& tuning) {

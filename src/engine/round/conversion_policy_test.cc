@@ -63,6 +63,21 @@ TEST_F(ConversionPolicyTest, ForcedMatricesAndCollectedGoalsPreventReversion) {
   EXPECT_FALSE(is_reversion_due(state, {}));
 }
 
+TEST_F(ConversionPolicyTest, ConversionWaitsOnceForWideningUnlessTheDepthsGrowFaster) {
+  NodeResources node;
+  node.node_count = 500;
+  for (int slot = 0; slot < 500; ++slot) state.add_members();
+  state.set_depth(8);
+  state.set_width(75);
+  EXPECT_TRUE(should_defer_conversion(state, 40'000'000, node));
+  EXPECT_FALSE(should_defer_conversion(state, 2'000'000, node));
+  wire::SearchState deferred = state;
+  deferred.set_deferred_choice_depth(8);
+  EXPECT_FALSE(should_defer_conversion(deferred, 40'000'000, node));
+  state.set_depth_histogram(7, 8'000'000);
+  EXPECT_FALSE(should_defer_conversion(state, 40'000'000, node));
+}
+
 TEST_F(ConversionPolicyTest, RevertedSearchReconsidersMatricesOnlyAfterRenewedGrowth) {
   std::vector<std::uint64_t> counts{1'000'000, 900'000};
   EXPECT_FALSE(is_matrix_choice_due(counts, 1'900'000));

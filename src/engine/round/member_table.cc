@@ -250,17 +250,16 @@ std::size_t MemberTable::get_machine_count() const {
 }
 
 void MemberTable::plan_choice(RoundPlan& plan, const RunTable& runs) const {
-  const std::span<const std::uint64_t> counts = list_counts_since_conversion(state_);
   if (slot_ == 0 && is_choice_due(state_, *context_)) {
-    plan.tasks.emplace_back(ChoiceTask{{counts.begin(), counts.end()},
-                                       get_machine_count(),
-                                       choose_unit_count(state_.members_size()),
-                                       partition_plan_.target_shares});
+    plan.tasks.emplace_back(
+        ChoiceTask{std::make_shared<wire::SearchState>(state_), get_machine_count(),
+                   choose_unit_count(state_.members_size()), partition_plan_.target_shares});
   }
   if (!is_reversion_due(state_, context_->node.tuning)) return;
   // Every member receives all samples.
   const std::uint64_t sample_count = 256 + (8 * partition_plan_.input_width);
-  plan.tasks.emplace_back(SampleTask{runs[kPreviousRole], 1 + (counts.back() / sample_count)});
+  plan.tasks.emplace_back(
+      SampleTask{runs[kPreviousRole], 1 + (*state_.depth_histogram().rbegin() / sample_count)});
 }
 
 void MemberTable::plan_conversion(RoundPlan& plan, const RunTable& runs) {
@@ -613,7 +612,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
                                  .thread_count = state_.thread_count(),
                                  .round_cost_percent = state_.round_cost_percent(),
                                  .is_growing = is_frontier_growing(state_),
-                                 .has_tables = state_.table_load() > 0 && !is_reversion(state_),
+                                 .has_tables = expects_tables(state_),
                                  .is_reversion = is_reversion(state_),
                                  .work_nanoseconds = state_.work_nanoseconds()};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);

@@ -13,6 +13,7 @@
 #include "engine/protocol/round_summary.h"
 #include "engine/protocol/run_checksum.h"
 #include "engine/resources/run_kind.h"
+#include "engine/round/conversion_policy.h"
 #include "engine/round/step_runner.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_sorter.h"
@@ -301,18 +302,23 @@ LoadProfile sample_table_loads(const Representation& representation) {
 void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
   RepresentationCatalog& catalog = input.context->prepared->catalog;
   const std::stop_token stop_token = input.context->stopper.get_token();
+  const std::span<const std::uint64_t> histogram = list_counts_since_conversion(*task.state);
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
           ? tune_choice(input, catalog.choose_small_matrices())
           : catalog.choose_next(
-                task.histogram, estimate_position_limit(input, task.histogram), task.machine_count,
+                histogram, estimate_position_limit(input, histogram), task.machine_count,
                 input.step_options.finds_smallest_goal && !input.context->puzzle.goals.empty(),
                 stop_token);
   if (choice == RepresentationChoice()) return;
-  report_choice(choice, catalog, result.summary);
   const Representation& representation = catalog.get_representation(choice, stop_token);
+  const LoadProfile table_loads = sample_table_loads(representation);
+  const std::uint64_t peak_size = estimate_peak_frontier_size(table_loads.get_load({}));
+  result.summary.set_peak_frontier_size(peak_size);
+  if (should_defer_conversion(*task.state, peak_size, input.context->node)) return;
+  report_choice(choice, catalog, result.summary);
   *result.summary.mutable_moves() =
-      UnitBalancer(sample_table_loads(representation), task.unit_count)
+      UnitBalancer(table_loads, task.unit_count)
           .plan_partition(task.target_shares, representation.has_complementary_halves());
 }
 

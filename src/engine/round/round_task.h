@@ -132,7 +132,7 @@ struct StartTask {
 };
 // Chooses the representation that follows single positions.
 struct ChoiceTask {
-  std::vector<std::uint64_t> histogram;
+  std::shared_ptr<const wire::SearchState> state;
   std::size_t machine_count = 1;
   std::size_t unit_count = 1;
   std::vector<std::uint32_t> target_shares;  // Of the conversion's output.

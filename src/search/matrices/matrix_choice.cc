@@ -269,17 +269,19 @@ bool should_await_goal(const MatrixPlan& plan, std::span<const std::uint64_t> hi
 }
 
 // Matrices send more bytes than positions, and a band has one owner. The share of the moves that
-// leave a machine grows ever more slowly. journal/distributed-matrices.md has the measurements.
+// leave a machine grows ever more slowly. journal/distributed-matrices.md and
+// journal/conversion-width.md have the measurements.
 bool can_matrices_use_machines(const MatrixPlan& plan, std::size_t machine_count) {
   constexpr double kPositionsPerMachinePair = 0.75e6;
-  constexpr double kMaxPositionsPerMachine = 1e8;
+  constexpr double kMaxPositionsPerMachine = 4e7;
   constexpr double kPositionsPerLineAndPeer = 9;
+  constexpr double kMaxPeerFactor = 40;
   const auto peer_count = static_cast<double>(machine_count - 1);
   const double position_count = plan.graph.count_words();
   return position_count >= peer_count * std::min(kPositionsPerMachinePair * (peer_count + 1),
                                                  kMaxPositionsPerMachine) &&
          position_count >= kPositionsPerLineAndPeer * plan.estimate_size() *
-                               std::min(peer_count, 4 * std::sqrt(peer_count));
+                               std::min({peer_count, 4 * std::sqrt(peer_count), kMaxPeerFactor});
 }
 
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

@@ -98,6 +98,7 @@ TEST(MatrixChoiceTest, MoreMachinesNeedALargerDesign) {
   EXPECT_TRUE(can_use_machines("trays/tray-3-1-step", 32));
   EXPECT_FALSE(can_use_machines("sliding-step-2g", 64));
   EXPECT_TRUE(can_use_machines("sliding-step-40g", 64));
+  EXPECT_TRUE(can_use_machines("sliding-step-40g", 500));
   EXPECT_TRUE(can_use_machines("large/stairwell-piece", 600));
 }
 
