@@ -162,6 +162,10 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
                  state.representation_id() == 0 ? "positions" : "matrices", state.depth());
   }
   retire_stragglers(summary, elapsed);
+  if (state.width() != state_.width() && state_.width() > 0) {
+    spdlog::info("job {}: {} of {} members share depth {}; round_cost_percent={}", request_.job_id,
+                 state.width(), state.members_size(), state.depth(), state.round_cost_percent());
+  }
   round_cost_meter_.add_round(state_, summary, elapsed);
   state_ = state;
   known_epoch_ = state.epoch();

@@ -160,11 +160,19 @@ void MemberSelector::omit_paused_machines(Invitation& invitation) {
   std::map<NodeId, std::uint32_t> steal_percents;
   for (const auto& [node_id, reply] : invitation.selection.replies)
     steal_percents[node_id] = reply.steal_percent();
-  for (const NodeId node_id : steal_filter_.select_omitted_nodes(
-           steal_percents, invitation.member_ids.size(), environment_.roster->get_size())) {
-    if (!invitation.selection.replies.at(node_id).entries().empty()) continue;
+  std::set<NodeId> omitted_ids = steal_filter_.select_omitted_nodes(
+      steal_percents, invitation.member_ids.size(), environment_.roster->get_size());
+  std::erase_if(omitted_ids, [&](NodeId node_id) {
+    return node_id == environment_.node_id ||
+           !invitation.selection.replies.at(node_id).entries().empty();
+  });
+  for (const NodeId node_id : omitted_ids) {
     record_probe("engine.omit_paused_machine");
     invitation.unusable_ids.insert(node_id);
+  }
+  if (std::exchange(omitted_count_, omitted_ids.size()) != omitted_ids.size()) {
+    spdlog::info("job {}: leaving out nodes [{}] for their steal time", invite_call_.job_id(),
+                 fmt::join(omitted_ids, " "));
   }
 }
 
