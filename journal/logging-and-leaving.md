@@ -51,6 +51,9 @@ and the IDs differ by at least a third of the cluster. A random receiver would n
 
 ### Leaving
 
+A member leaves inside the running attempt (`spec/drain.pml`), and a handover remains the fallback. A stopping node exits once its ranges and trace entries are on other members. If a fortieth
+of the logs has left, it also waits for a new checkpoint.
+
 | what a leaver holds | what happens to it |
 | --- | --- |
 | Ranges | The balancer [moves them in ordinary rounds](draining.md), or a handover does. |
@@ -81,8 +84,29 @@ The simulator, with tasks of 30 to 60 ms; means of three seeds, before and after
 **The trade-off.** The first loss in a short, wide search costs a round for every step since the conversion: 3 s more in 20 here. Adjacent losses cost less.
 The simulator charges nothing for bytes, so its times do not show the gain.
 
+Real processes, `sliding-step-2g`, on four cores of a machine whose load varied the CPU times by a third. All results were exact. Before, then after:
+
+| run | before | after |
+| --- | --- | --- |
+| 48 nodes with non-loopback addresses, three runs each: MB of copies | 969 to 1,014 | **20 to 69** |
+| MB sent in all | 1,863 to 1,903 | **893 to 955** |
+| MB written | 2,862 to 3,393 | **1,513 to 1,984** |
+| CPU seconds of the file threads | 4.2 to 5.4 | 2.1 to 3.9 |
+| The same with one node killed at 60%, one run: the replay | 11 depths, 0.6 s | 53 depths, 2.2 s |
+| MB sent in all | 2,312 | 1,465 |
+| `bench/failures lose-node` on 9 nodes, at 30 to 80%, nine alternating runs: mean seconds | 15.6 | 14.8 |
+| Expansions per position | 1.026 to 1.083, mean 1.047 | 1.033 to 1.088, mean 1.057 |
+
+## The simulator's thresholds
+
+No seed had reached the log's size thresholds. Half of the seeds now scale them down, and CI requires a probe for each mechanism: the removal of old output entries and
+of spare snapshots, deferred copies, copies in several parts, an overflow of the write queue, and the deferral of trace copies. The combined and aimed faults inherit them.
+2,000 ordinary seeds, 1,040 combined ones, and 800 of stops, resizes, aimed faults and partitions found [one bug](bugs/cached-tasks-beside-a-lookahead.md), outside the log.
+
 ## What failed, or was not built
 
 - **Deferring the copies of trace entries at every width.** A narrow search copies them at its next checkpoint anyway. That backlog delayed the confirmations, and an entry that a power loss had
   torn meanwhile had no copy. Two simulator tests failed.
 - **Compressing in idle time.** It needs a second file thread, or a writer that follows the rounds, and holds a snapshot's runs for longer. The work that remains is about 1%.
+- **Writing past the page cache.** On 499 machines, the file thread took 3% of the busy time of `stairwell-piece`, two thirds of it to clear new pages. `O_DIRECT` would save
+  those, but needs aligned blocks, and a second path for tmpfs.

@@ -12,6 +12,7 @@ wide search of minutes has no checkpoint after its conversion, so it keeps them 
 
 **Still open.** If both holders of a part are lost after the old output entries are gone, the steps without sources still run on the driver alone
 (`distribute_pieces` has no samples for them). Any placement of two copies has such pairs; the replay's planner must end that.
+Prefixes are not uniform, so equal pieces would not help. `CopyPlacementFaultTest.LossOfBothCopiesCostsNoMoreThanANewSearch` is the expected failure.
 
 **Cost.** A node's disk holds up to 512 MiB of old output entries beside the newer ones.
 

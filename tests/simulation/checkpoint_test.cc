@@ -1,5 +1,6 @@
 // When a search makes checkpoints, and where their copies go.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
@@ -49,6 +50,27 @@ TEST(CopyPlacementFaultTest, LossOfAdjacentMachinesNeedsNoOutputEntryBeforeTheCh
   ASSERT_GT(job.count_probes("engine.remove_old_outputs"), 0);
   for (const NodeId node_id : {4, 5, 6}) job.simulator.power_off_node(node_id);
   EXPECT_LT(compute_repeated_share(job.verify_result(0)), 0.2);
+}
+
+// Node 8 holds the copies of node 4. The steps before the conversion then have no sources.
+TEST(CopyPlacementFaultTest, LossOfBothCopiesCostsNoMoreThanANewSearch) {
+  constexpr std::size_t kLossDepth = 75;
+  Scenario scenario = create_long_job_scenario(/*node_count=*/9, /*seed=*/1);
+  scenario.tuning.max_old_output_bytes = 0;
+  scenario.tuning.max_task_key_count = scenario.tuning.min_task_key_count;
+  scenario.tuning.conversion_depth = 55;
+  RunningJob job(scenario, kLossDepth);
+  const Duration loss_time = job.simulator.get_time();
+  for (const NodeId node_id : {4, 8}) job.simulator.power_off_node(node_id);
+  job.simulator.run_for(loss_time * 3 / 2);
+  ASSERT_GT(job.count_probes("engine.replay_step"), 0);
+  const Job replaying = job.wait_for_depth(0, 0);
+  const bool has_advanced =
+      replaying.has_ended() || replaying.progress.value().depth_histogram.size() > kLossDepth + 3;
+  // Expected failure; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_advanced), "has_advanced");
+  job.simulator.get_options().work_duration = {1ms, 2ms, 0, 2ms};
+  job.verify_result(0);
 }
 
 }  // namespace
