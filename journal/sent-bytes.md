@@ -85,6 +85,15 @@ Density classes separate such repetitions, and were deleted; a snapshot's arrays
 So the bytes fall by 10 to 24%, for 0 to 2 ns per sent position. Pieces under 1.5 KiB are no longer compressed; that limit was 512 bytes.
 Merging the products of all of a member's bands would save a further 10% of `stairwell-piece`, but one band of a wide depth already fills the cache. It was not built.
 
+## Both together
+
+| 64 members: 0.5.0, then now | bytes per position of the last depth | ns per position of all tasks, tables included |
+| --- | --- | --- |
+| `sliding-step-2g`, to depth 104 | 0.34, 0.24 | 35, 31 |
+| `sliding-piece-2g`, to depth 96 | 0.70, 0.61 | 88, 79 |
+
+These are single simultaneous runs. For `stairwell-piece`, the product of the two gains is 28% fewer bytes; its wide depths do not fit in one machine. One machine alone takes as long as before.
+
 ## The conversion
 
 The conversion round of `stairwell-piece` took a median member 0.74 s, and the last one 2 s. A key cost about a microsecond, a quarter of it in the allocator: batches of 32 positions and words
