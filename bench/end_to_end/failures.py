@@ -277,7 +277,7 @@ class FailureBenchmark:
             process = cluster.processes[f"node-{cluster.node_count // 2}"]
 
             def stop_node(progress: Json) -> bool:
-                is_due = not depth_times and progress.get("positions_so_far", 0) >= min_count
+                is_due = not depth_times and bool(progress.get("positions_so_far", 0) >= min_count)
                 if is_due:
                     process.terminate()
                 if is_due or depth_times:

@@ -133,7 +133,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Runs `completion` with true if the exit of `leaving_ids`, whose last step is `step`, would
   // fail none of `member_ids`.
   void query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
-                     std::vector<NodeId> member_ids, std::function<void(bool)> completion);
+                     std::vector<NodeId> member_ids, const std::function<void(bool)>& completion);
   [[nodiscard]] bool is_tracing() const { return attempt_->tracer && solution_keys_.empty(); }
   void release_removed_members();
   void release_draining_nodes();

@@ -44,8 +44,10 @@ void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration el
   }
 }
 
+// A stopping member looks slow while it sends its runs.
 void JobDriver::retire_member(NodeId node_id, bool interrupts_step) {
   if (state_.suspension() != wire::SUSPENSION_NONE ||
+      (leaving_ids_.contains(node_id) && !attempt_->interruption_timer) ||
       (node_id == environment_.node_id && attempt_->is_driver_irreplaceable))
     return;
   if (attempt_->retired_ids.insert(node_id).second) {
@@ -86,7 +88,7 @@ void JobDriver::update_drain(Duration elapsed) {
 
 void JobDriver::query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
                               std::vector<NodeId> member_ids,
-                              std::function<void(bool)> completion) {
+                              const std::function<void(bool)>& completion) {
   wire::SearchCall call = create_activity_query();
   call.mutable_query_activity()->mutable_leaving_node_ids()->Add(leaving_ids.begin(),
                                                                  leaving_ids.end());
