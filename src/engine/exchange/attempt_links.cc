@@ -144,6 +144,9 @@ void AttemptLinks::send_unnumbered_frame(NodeId peer, Link& link, FrameKind kind
 void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
   end_long_tick();
   frame.trailer.sequence = link.sent_frame_count++;
+  // A new or idle link can take seconds to deliver a frame, so that must be hedged soon.
+  if (environment_.clock->get_time() >= link.open_until)
+    frame.trailer.acknowledgement_mode = AcknowledgementMode::kPrompt;
   const bool is_deferred = frame.trailer.acknowledgement_mode == AcknowledgementMode::kDeferred;
   if (is_deferred) {
     record_probe("engine.defer_acknowledgement");

@@ -94,6 +94,19 @@ TEST_F(FrameBoundTest, DeferredAcknowledgementNeedsNoTicksUntilItIsDue) {
   EXPECT_FALSE(links_.owes_acknowledgement());
 }
 
+TEST_F(FrameBoundTest, OnlyAnOpenLinkDefersAnAcknowledgement) {
+  const Frame frame{{.acknowledgement_mode = AcknowledgementMode::kDeferred}, {}};
+  links_.send_frame(1, frame);
+  EXPECT_TRUE(links_.is_awaited(1));
+  const FrameTrailer acknowledgement{.sender_boot_id = 1,
+                                     .acknowledged_count = 1,
+                                     .delivered_count = 1,
+                                     .kind = FrameKind::kAcknowledgement};
+  ASSERT_FALSE(links_.receive_frame(1, {acknowledgement, {}}).failure);
+  links_.send_frame(1, frame);
+  EXPECT_FALSE(links_.is_awaited(1));
+}
+
 TEST_F(FrameBoundTest, EndMarkerKeepsItsSummaryAndFollowsItsParts) {
   Frame marker{{.routed_run_bytes = kOutputBytes, .kind = FrameKind::kEndMarker, .summary_size = 3},
                output_ + "end"};
