@@ -33,6 +33,8 @@ describes the current release.
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
 | [Direct frames](direct-frames.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
+| [Measured width](measured-width.md), [steal time](steal-time.md) | How many machines does a depth use, and which? |
+| [Conversion width](conversion-width.md), [reversion](reversion.md) | How does a wide search enter and leave bit matrices? |
 | [Tiles at scale](tiles-at-scale.md) | How many bytes does the fifteen puzzle send? |
 | [Job bursts](job-bursts.md) | Why were a hundred jobs slow on 600 machines? |
 | [Small jobs on a grid](small-jobs-on-a-grid.md) | Why did a small job take half a second on 500 machines? |

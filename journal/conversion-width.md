@@ -1,0 +1,25 @@
+# Converting at the final width
+
+**Problem.** On 499 one-core machines, `auto` kept positions for trays of 33 and 39 billion, although a wide round took 60 ms of each processor with matrices, and
+122 to 146 ms with positions. With the conversion forced, the first half of the deep tray took 15.5 to 18.5 s instead of 11.1 to 12.3. Apart from
+[paused machines](steal-time.md), matrices lost in their first 50 depths:
+
+| event | members | seconds |
+| --- | --: | --: |
+| The conversion of 7 million positions, and the first step | 225 | 0.9 + 0.3 |
+| The widening at depth 220, which built all tables again, and the next three rounds | 499 | 1.5 |
+
+On 64 machines, the first row took 1.1 + 0.6 s. A [measured width](measured-width.md) would make the search narrower still at that time.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Convert later, at 60 to 100 million positions | The conversion takes about 7 µs per position of a depth on those machines, so it would cost about 2 s more, and save 0.5 s. Not built. |
+| Give only the conversion's output the final width | The few old members would still convert everything. Not built. |
+| **Widen first, and convert two depths later** | Chosen, unless the depths grow faster than the width would |
+
+The final width is that for six keys per unit of the table load. Three trays had 4 to 8 at their peaks.
+
+A design now needs 40 instead of 100 million legal positions per machine, and at most 360 per line instead of 800 at 500 machines. Both
+follow from an estimate: 1.3 s for the two conversions, against 55 ms saved in each of 85 wide depths once the paused machines are left out.
