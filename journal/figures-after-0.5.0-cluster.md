@@ -4,6 +4,8 @@
 
 1. 64 × 1, a rehearsal of question 2: what do 0.3.0, 0.5.0 and main spend on a deep tray, by thread and function, and why is the exchange slower than that of 0.3.0?
 2. 499 × 1: where does the time of a deep tray go, stage by stage? How does a round's time depend on the width, the representation, the grid, checkpoints and retirements?
+3. 499 × 1, after the first changes: do the omission of stolen machines, the drain, the new grid and the conversions work at full size, and where does the time go then?
+4. 499 × 1, at the end: how do 0.3.0, 0.5.0 and main compare on the same machines, with a SIGTERM and with small jobs?
 
 The machines are virtual, on shared hosts; half of them have only AVX2, and their network is a tunnel on their own cores. [The earlier figures](figures-0.5.0-cluster.md#where-the-time-goes) explain the columns.
 `deep-step` is the largest of five random trays that grow slowly: 33.5 billion positions in 737 depths, of which 157 have over 10 million.
