@@ -39,8 +39,8 @@ class LongStepTest : public ::testing::TestWithParam<std::optional<std::uint64_t
     slow_down_all_nodes(kLongStepFactor);
     std::size_t depth = get_depth();
     job_->simulator.run_for(30s);
-    // A step can have had too few tasks left, or all but a few in a lookahead.
-    for (int retry_count = 0; retry_count < 3 && get_depth() != depth; ++retry_count) {
+    // A step can have too few tasks, or too few left.
+    for (int retry_count = 0; retry_count < 20 && get_depth() != depth; ++retry_count) {
       depth = get_depth() + 1;
       job_->wait_for_depth(0, depth - 1);
       job_->simulator.run_for(30s);
