@@ -32,7 +32,7 @@ describes the current release.
 | [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
-| [Direct frames](direct-frames.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
+| [Direct frames](direct-frames.md), [messages of a round](messages-of-a-round.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
 | [Measured width](measured-width.md), [steal time](steal-time.md) | How many machines does a depth use, and which? |
 | [Conversion width](conversion-width.md), [reversion](reversion.md) | How does a wide search enter and leave bit matrices? |
 | [Tiles at scale](tiles-at-scale.md) | How many bytes does the fifteen puzzle send? |

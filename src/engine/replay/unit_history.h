@@ -15,6 +15,7 @@ namespace neroli {
 class UnitHistory {
  public:
   // `unit_prefixes` come from list_unit_prefixes, and `summary` is the merged report on a round.
+  // Only the driver's has the work, so the units of its successor have equal weights at first.
   void add_round(std::uint64_t representation_id,
                  const std::shared_ptr<const std::vector<KeyWord>>& unit_prefixes,
                  const wire::RoundSummary& summary);
