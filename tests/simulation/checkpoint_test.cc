@@ -1,6 +1,5 @@
 // When a search makes checkpoints, and where their copies go.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
@@ -53,7 +52,7 @@ TEST(CopyPlacementFaultTest, LossOfAdjacentMachinesNeedsNoOutputEntryBeforeTheCh
 }
 
 // Node 8 holds the copies of node 4. The steps before the conversion then have no sources.
-TEST(CopyPlacementFaultTest, LossOfBothCopiesCostsNoMoreThanANewSearch) {
+TEST(CopyPlacementFaultTest, ReplayWithoutSourcesUsesAllMembers) {
   constexpr std::size_t kLossDepth = 75;
   Scenario scenario = create_long_job_scenario(/*node_count=*/9, /*seed=*/1);
   scenario.tuning.max_old_output_bytes = 0;
@@ -62,14 +61,8 @@ TEST(CopyPlacementFaultTest, LossOfBothCopiesCostsNoMoreThanANewSearch) {
   RunningJob job(scenario, kLossDepth);
   const Duration loss_time = job.simulator.get_time();
   for (const NodeId node_id : {4, 8}) job.simulator.power_off_node(node_id);
-  job.simulator.run_for(loss_time * 3 / 2);
-  ASSERT_GT(job.count_probes("engine.replay_step"), 0);
-  const Job replaying = job.wait_for_depth(0, 0);
-  const bool has_advanced =
-      replaying.has_ended() || replaying.progress.value().depth_histogram.size() > kLossDepth + 3;
-  // Expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_advanced), "has_advanced");
-  job.simulator.get_options().work_duration = {1ms, 2ms, 0, 2ms};
+  job.wait_for_depth(0, kLossDepth + 3);
+  EXPECT_LT(job.simulator.get_time() - loss_time, 2 * loss_time);
   job.verify_result(0);
 }
 

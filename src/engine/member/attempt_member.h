@@ -48,6 +48,7 @@ struct MemberJob {
   BootId cache_driver_boot_id = 0;  // Of the last attempt that has begun a round.
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
   UnitHistory units = {};
+  wire::LoadSamples conversion_samples = {};  // From sample_conversion_input.
   Duration last_round_time{};
   // Of the last invitation, until its member starts. They keep their runs and files, and an attempt
   // whose driver hands the job over never ends on the invited nodes.

@@ -62,6 +62,14 @@ void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report
   samples.mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
 }
 
+wire::LoadSamples sample_conversion_input(const RunTable& runs) {
+  wire::RoundSummary report;
+  sample_load({runs}, report);
+  wire::LoadSamples samples = report.samples().empty() ? wire::LoadSamples() : report.samples(0);
+  samples.set_load(1);
+  return samples;
+}
+
 PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,
                                const SearchTuning& tuning) {
   std::map<KeyWord, std::uint64_t> loads;

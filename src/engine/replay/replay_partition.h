@@ -29,6 +29,10 @@ std::shared_ptr<const PartitionMap> build_partition_map(OwnedIntervals assignmen
 // Adds samples of the load of `tables` to report.samples.
 void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report);
 
+// Returns samples that divide the steps before a conversion if no log has their input. Their load
+// is 1, so any samples of sources outweigh them.
+wire::LoadSamples sample_conversion_input(const RunTable& runs);
+
 // Returns the map that divides the merged samples of all members among `width` slots.
 PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,
                                const SearchTuning& tuning);

@@ -31,13 +31,15 @@ constexpr int kSumsPerStep = 2 * kRunRoles.size();
 }  // namespace
 
 ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot,
-                         const wire::Join& join, EntryList entries, bool can_spill)
+                         const wire::Join& join, EntryList entries,
+                         wire::LoadSamples conversion_samples, bool can_spill)
     : context_(std::move(context)),
       slot_(slot),
       state_(join.state()),
       plan_(join.replay()),
       samples_sources_(can_spill ||
                        (slot >= get_first_working_slot(plan_) && slot < plan_.member_count())),
+      conversion_samples_(std::move(conversion_samples)),
       entries_(std::move(entries)),
       grid_(choose_exchange_grid(state_.members_size(), 0, context_->node.node_count,
                                  context_->node.tuning)),
@@ -287,7 +289,11 @@ void ReplayTable::add_result(TaskResult& result) {
 
 void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
                                   SpeedEstimate& /*speed*/) {
-  if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
+  if (phase_ == Phase::kLoad) {
+    sample_load(loaded_runs_, report_);
+    if (get_representation_id(0) != get_representation_id(get_open_index()))
+      *report_.add_samples() = std::move(conversion_samples_);
+  }
   if (phase_ == Phase::kLoad || phase_ == Phase::kCollect) return;
   for (int offset = 0; slot_ == 0 && offset < kSumsPerStep; ++offset) {
     get_report().add_expected_digests(

@@ -24,7 +24,7 @@ class ReplayTable final : public RoundTable {
 
   // `entries` are those that this node holds. `can_spill` is false after a storage failure.
   ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot, const wire::Join& join,
-              EntryList entries, bool can_spill);
+              EntryList entries, wire::LoadSamples conversion_samples, bool can_spill);
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
@@ -112,6 +112,7 @@ class ReplayTable final : public RoundTable {
   // False for a draining member or an idle driver that cannot spill. It reads its sources once
   // their owners are known, and so stores none of their runs.
   bool samples_sources_;
+  wire::LoadSamples conversion_samples_;
   EntryList entries_;                               // Until the first round.
   std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.
   std::vector<IntervalSet> intervals_;              // By step: those that run.
