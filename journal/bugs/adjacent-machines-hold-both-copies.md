@@ -10,11 +10,14 @@ A node removed those once all its output entries took 512 MiB, even if the old o
 **Fix.** A copy goes [half a grid column away](../logging-and-leaving.md#placement). The limit counts only the entries before the checkpoint, and a
 wide search of minutes has no checkpoint after its conversion, so it keeps them all.
 
-**Still open.** If both holders of a part are lost after the old output entries are gone, the steps without sources still run on the driver alone
-(`distribute_pieces` has no samples for them). Any placement of two copies has such pairs; the replay's planner must end that.
-Prefixes are not uniform, so equal pieces would not help. `CopyPlacementFaultTest.LossOfBothCopiesCostsNoMoreThanANewSearch` is the expected failure.
+That alone only moved the bug to other pairs: the tester's control, which stops nodes 1 and 3 of five, now showed it. The steps without sources had no samples, so
+`distribute_pieces` gave them all to slot 0, and prefixes are too uneven for equal pieces. Each member now keeps samples of the conversion's input in memory, and adds
+them to a replay that crosses it. In the simulator, the loss of both copies then costs 1.3 times the search so far on seven of nine machines, instead of over 10 minutes.
+
+**Still open.** Such a replay takes no returning node. Without those samples after a restart, or without the units' history on a new driver, one member can still get the early steps.
+The replay's planner must end both.
 
 **Cost.** A node's disk holds up to 512 MiB of old output entries beside the newer ones.
 
-**Tests.** `CopyPlacementFaultTest.LossOfAdjacentMachinesNeedsNoOutputEntryBeforeTheCheckpoint`, `CopyPlacementTest.ReceiverIsAGridNeighborWithADistantId`,
+**Tests.** `CopyPlacementFaultTest.LossOfAdjacentMachinesNeedsNoOutputEntryBeforeTheCheckpoint`, `CopyPlacementFaultTest.ReplayWithoutSourcesUsesAllMembers`, `CopyPlacementTest.ReceiverIsAGridNeighborWithADistantId`,
 `SearchLogTest.LargeLogKeepsOnlyTheOutputEntriesThatTheSeedOfItsCheckpointNeeds`.
