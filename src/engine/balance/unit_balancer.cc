@@ -24,6 +24,10 @@ std::size_t find_interval_index(std::span<const KeyWord> first_prefixes, KeyWord
   return std::ranges::upper_bound(first_prefixes, prefix) - first_prefixes.begin() - 1;
 }
 
+float estimate_microseconds(std::uint64_t byte_count) {
+  return static_cast<float>(kNanosecondsPerByte * byte_count) / 1000;
+}
+
 std::size_t count_owners(const PartitionPlan& plan) {
   return plan.target_shares.size() - std::ranges::count(plan.target_shares, 0);
 }
@@ -67,13 +71,16 @@ void report_unit_work(std::span<const KeyWord> unit_prefixes, std::span<const Pr
     const KeyWord last =
         index + 1 < unit_prefixes.size() ? unit_prefixes[index + 1] - 1 : kMaxPrefix;
     std::uint64_t nanoseconds = 0;
+    std::uint64_t record_bytes = 0;
     CandidateSample candidates;
     for (; entry != work.end() && entry->prefix <= last; ++entry) {
       nanoseconds += entry->nanoseconds;
+      record_bytes += entry->record_bytes;
       sampler.merge_sample(candidates, entry->candidates);
     }
     summary.add_unit_prefixes(unit_prefixes[index]);
     summary.add_unit_microseconds(nanoseconds / 1000);
+    summary.add_unit_record_bytes(record_bytes);
     summary.add_unit_candidate_bytes(candidates.byte_count);
     for (const KeyWord prefix : candidates.target_prefixes)
       summary.add_unit_neighbors(find_interval_index(unit_prefixes, prefix));
@@ -100,12 +107,13 @@ PrefixInterval UnitBalancer::get_interval(std::size_t index) const {
 void UnitBalancer::add_summary(std::uint64_t depth, const wire::RoundSummary& summary) {
   const int count = summary.unit_prefixes_size();
   if (count == 0 || summary.unit_microseconds_size() != count ||
-      summary.unit_candidate_bytes_size() != count ||
+      summary.unit_record_bytes_size() != count || summary.unit_candidate_bytes_size() != count ||
       summary.unit_neighbors_size() != kSamplesPerEntry * count)
     return;
   report_depth_ = depth;
   *report_.mutable_unit_prefixes() = summary.unit_prefixes();
   *report_.mutable_unit_microseconds() = summary.unit_microseconds();
+  *report_.mutable_unit_record_bytes() = summary.unit_record_bytes();
   *report_.mutable_unit_candidate_bytes() = summary.unit_candidate_bytes();
   *report_.mutable_unit_neighbors() = summary.unit_neighbors();
 }
@@ -114,15 +122,18 @@ void UnitBalancer::apply_report() {
   if (report_.unit_prefixes().empty()) return;
   std::vector<float> work(units_.size());
   std::vector<float> traffic(units_.size());
+  std::vector<float> transfers(units_.size());
   for (int entry = 0; entry < report_.unit_prefixes_size(); ++entry) {
     const std::size_t index = find_interval_index(unit_prefixes_, report_.unit_prefixes(entry));
     const auto search_work = static_cast<float>(report_.unit_microseconds(entry));
     const std::uint64_t byte_count = report_.unit_candidate_bytes(entry);
     // A unit receives about as many candidates as it sends.
-    const float entry_traffic = (kSendingWorkRatio * search_work) +
-                                (static_cast<float>(2 * kNanosecondsPerByte * byte_count) / 1000);
+    const float entry_traffic =
+        (kSendingWorkRatio * search_work) + estimate_microseconds(2 * byte_count);
     traffic[index] += entry_traffic;
     work[index] += entry_traffic + search_work;
+    transfers[index] += estimate_microseconds(report_.unit_record_bytes(entry));
+    units_[index].transfer_ratio = transfers[index] / (work[index] + 1);
     if (byte_count == 0) continue;
     units_[index].traffic_share = traffic[index] / work[index];
     for (int sample = 0; sample < kSamplesPerEntry; ++sample) {

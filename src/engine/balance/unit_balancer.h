@@ -13,7 +13,7 @@
 namespace neroli {
 
 inline constexpr float kMicrosecondsPerTableLoad = 2;
-// What a byte of candidates costs each of two members, including its coding and its logging.
+// What a sent byte costs each of two members, including its coding and its logging.
 inline constexpr std::uint64_t kNanosecondsPerByte = 7;
 
 // Returns true if a widening divides all units anew. Moving most of them one at a time would

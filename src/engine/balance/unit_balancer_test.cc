@@ -17,9 +17,10 @@ class UnitBalancerTest : public ::testing::Test {
   }
 
   // Slot 0 has all the work.
-  void add_uneven_depth(std::uint64_t depth) {
+  void add_uneven_depth(std::uint64_t depth, std::uint64_t record_bytes = 100'000) {
     std::vector<PrefixWork> work;
-    for (KeyWord prefix = 0; prefix < 512; ++prefix) work.push_back({prefix, 1'000'000});
+    for (KeyWord prefix = 0; prefix < 512; ++prefix)
+      work.push_back({prefix, 1'000'000, {}, record_bytes});
     wire::RoundSummary summary;
     report_unit_work(list_unit_prefixes(table_loads, 64), work, summary);
     balancer.add_summary(depth, summary);
@@ -79,6 +80,13 @@ TEST_F(UnitBalancerTest, MovesUnitsOnceItKnowsTheirTrends) {
   const wire::IntervalList moves = balancer.plan_moves(plan, tuning);
   ASSERT_THAT(moves.values(), Contains(1));
   EXPECT_THAT(moves.lasts(), Contains(511)) << "the unit next to slot 1 adds no traffic";
+}
+
+TEST_F(UnitBalancerTest, UnitsWithLargeRecordsKeepTheirOwners) {
+  for (const std::uint64_t depth : {10, 11, 12}) {
+    add_uneven_depth(depth, 1'000'000'000);
+    EXPECT_THAT(balancer.plan_moves(plan, tuning).values(), ElementsAre());
+  }
 }
 
 TEST_F(UnitBalancerTest, LargeWideningPartitionsAllPrefixesAgain) {

@@ -16,14 +16,12 @@ namespace {
 // A member that takes 1 + x times as long as the mean makes the others wait for x^2 +
 // kOutlierWeight
 // * x^3 times this much of its time: a round lasts as long as its slowest member.
-constexpr WorkProfile kImbalanceWeights{2, 3, 3, 3};
-constexpr float kOutlierWeight = 10;
-// The depths of each period, less a discount for the forecast's uncertainty. The lookahead hides
-// a part of a move.
-constexpr WorkProfile kPeriodWeights{0.5F, kDepthsPerPeriod, 0.6F * kDepthsPerPeriod,
-                                     0.35F * kDepthsPerPeriod};
-// What each end pays for the transfer of a unit's records, in depths of its work.
-constexpr float kTransferDepthCount = 1;
+constexpr WorkProfile kImbalanceWeights{1.5F, 5, 5, 5};
+constexpr float kOutlierWeight = 15;
+// The depths of each period, less a discount for the forecast's uncertainty. The first one has
+// the cost of moves, with a margin.
+constexpr WorkProfile kPeriodWeights{1.5F, kDepthsPerPeriod, 0.45F * kDepthsPerPeriod,
+                                     0.2F * kDepthsPerPeriod};
 
 WorkProfile add_work(WorkProfile sum, const WorkProfile& addend, float factor) {
   for (std::size_t period = 0; period < kPeriodCount; ++period)
@@ -76,7 +74,7 @@ class UnitMover {
       const Unit& unit = units_[index];
       if (unit.is_frozen) continue;
       if (const float gain = find_best_move(index).gain; gain > 0) {
-        candidates.emplace_back(gain / (unit.table_cost + (2 * kTransferDepthCount * unit.work[0])),
+        candidates.emplace_back(gain / (unit.table_cost + (2 * unit.transfer_ratio * unit.work[0])),
                                 index);
       }
     }
@@ -159,7 +157,7 @@ class UnitMover {
     float source_gain = 0;
     float target_cost = 0;  // An orphan moves in any case.
     if (can_own_units(unit.owner)) {
-      const float transfer_cost = kTransferDepthCount * unit.work[0];
+      const float transfer_cost = unit.transfer_ratio * unit.work[0];
       target_cost = transfer_cost + (repayment_factor_ * unit.table_cost);
       best.source_work = change_work(unit.owner, -1, transfer_cost);
       source_gain = members_[unit.owner].cost - estimate_cost(unit.owner, best.source_work);

@@ -18,6 +18,7 @@ struct Unit {
   // Its search and its traffic in both directions, if all its candidates were for other members.
   WorkProfile work{};
   float traffic_share = 0.5F;  // Of `work`.
+  float transfer_ratio = 1;    // What its records cost each end of a move, relative to work[0].
   bool is_frozen = false;      // It has just moved, and stays unless its owner leaves.
 };
 

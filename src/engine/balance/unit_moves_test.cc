@@ -100,9 +100,9 @@ TEST_F(UnitMovesTest, OneEpochMovesOnlyAPartOfAnExcess) {
       << "its share is 18.3 units";
 }
 
-TEST_F(UnitMovesTest, VerySlowMemberLosesMostOfItsExcessAtOnce) {
-  run_epochs({100, 25, 100, 100}, 1);
-  EXPECT_LE(count_units(1), 20) << "its share is 9.8 units";
+TEST_F(UnitMovesTest, VerySlowMemberLosesMostOfItsExcessInTwoEpochs) {
+  run_epochs({100, 25, 100, 100}, 2);
+  EXPECT_LE(count_units(1), 16) << "its share is 9.8 units";
 }
 
 TEST_F(UnitMovesTest, SlotsWithoutAShareLoseEvenFrozenUnits) {

@@ -6,7 +6,7 @@ namespace neroli {
 
 UnitNeighbors::UnitNeighbors(std::uint32_t unit, std::size_t unit_count) {
   for (const std::uint32_t neighbor : {unit - 1, unit + 1}) {
-    if (neighbor < unit_count) edges_.push_back({neighbor, total_weight_ / 4});
+    if (neighbor < unit_count) edges_.push_back({neighbor, total_weight_ / 3});
   }
 }
 

@@ -31,7 +31,7 @@ class UnitNeighbors {
   static constexpr std::size_t kMaxEdgeCount = 16;
 
   boost::container::static_vector<Edge, kMaxEdgeCount> edges_;
-  float total_weight_ = 2;
+  float total_weight_ = 6;
 };
 
 }  // namespace neroli

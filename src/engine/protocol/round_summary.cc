@@ -148,6 +148,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_table_nanoseconds(summary.table_nanoseconds() + later.table_nanoseconds());
   summary.mutable_unit_prefixes()->MergeFrom(later.unit_prefixes());
   summary.mutable_unit_microseconds()->MergeFrom(later.unit_microseconds());
+  summary.mutable_unit_record_bytes()->MergeFrom(later.unit_record_bytes());
   summary.mutable_unit_candidate_bytes()->MergeFrom(later.unit_candidate_bytes());
   summary.mutable_unit_neighbors()->MergeFrom(later.unit_neighbors());
   if (later.has_moves()) *summary.mutable_moves() = later.moves();
@@ -172,6 +173,7 @@ wire::RoundSummary take_driver_fields(wire::RoundSummary& summary) {
   fields.mutable_disk_used_bytes()->Swap(summary.mutable_disk_used_bytes());
   fields.mutable_unit_prefixes()->Swap(summary.mutable_unit_prefixes());
   fields.mutable_unit_microseconds()->Swap(summary.mutable_unit_microseconds());
+  fields.mutable_unit_record_bytes()->Swap(summary.mutable_unit_record_bytes());
   fields.mutable_unit_candidate_bytes()->Swap(summary.mutable_unit_candidate_bytes());
   fields.mutable_unit_neighbors()->Swap(summary.mutable_unit_neighbors());
   return fields;

@@ -38,7 +38,7 @@ struct SearchTuning {
   // A member gives up ranges when its load exceeds its target by this much.
   std::uint32_t imbalance_tolerance_percent = 3;
   // A unit moves only if that is expected to repay its transfer, and this much of its tables.
-  std::uint32_t move_repayment_percent = 100;
+  std::uint32_t move_repayment_percent = 200;
   // A thread's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 100;

@@ -525,6 +525,7 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   if (!is_unit_report_due(state_)) {
     report_.clear_unit_prefixes();
     report_.clear_unit_microseconds();
+    report_.clear_unit_record_bytes();
     report_.clear_unit_candidate_bytes();
     report_.clear_unit_neighbors();
   }

@@ -76,7 +76,10 @@ class MatrixStepper final : public DepthStepper {
       plan_prefetches(next_band);
       const std::uint64_t earlier_count = task.output.position_counts[0];
       const std::size_t earlier_bytes = successors_.get_byte_count();
-      task.output.prefix_work.push_back({band.index, estimate_nanoseconds(band)});
+      task.output.prefix_work.push_back(
+          {.prefix = band.index,
+           .nanoseconds = estimate_nanoseconds(band),
+           .record_bytes = count_bytes(band, kOlderRole) + count_bytes(band, kPreviousRole)});
       visit_band(band, task);
       sample_successors(task);
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
@@ -129,6 +132,12 @@ class MatrixStepper final : public DepthStepper {
     RoleArray<std::span<const RecordView>> records;
   };
 
+  static std::uint64_t count_bytes(const Band& band, RunRole role) {
+    std::uint64_t byte_count = 0;
+    for (const RecordView& record : band.records[role]) byte_count += record.payload.size();
+    return byte_count;
+  }
+
   // The coefficients are fitted to the visits of five trays. A band receives about as many
   // candidates as it sends.
   static std::uint64_t estimate_nanoseconds(const Band& band) {
@@ -136,9 +145,7 @@ class MatrixStepper final : public DepthStepper {
     std::uint64_t size = 0;
     for (const auto [even_count, odd_count] : band.tables->line_counts)
       size += even_count + odd_count;
-    for (const RunRole role : kMatrixInputRoles) {
-      for (const RecordView& record : band.records[role]) size += record.payload.size();
-    }
+    for (const RunRole role : kMatrixInputRoles) size += count_bytes(band, role);
     return kVisitNanoseconds + (size * 5 / 4);
   }
 
@@ -205,9 +212,7 @@ class MatrixStepper final : public DepthStepper {
     // A larger record would leave the cache before its visit, and the processor prefetches it.
     constexpr std::size_t kMaxRecordBytes = 16 << 10;
     scratch_.prefetches.clear();
-    std::size_t parent_bytes = 0;
-    for (const RecordView& record : band.records[kPreviousRole])
-      parent_bytes += record.payload.size();
+    const std::size_t parent_bytes = count_bytes(band, kPreviousRole);
     for (const RunRole role : kMatrixInputRoles) {
       for (const RecordView& record : band.records[role]) {
         __builtin_prefetch(record.payload.data());

@@ -74,6 +74,7 @@ struct PrefixWork {
   KeyWord prefix = 0;
   std::uint64_t nanoseconds = 0;
   CandidateSample candidates = {};  // Those that it has written, for any owner.
+  std::uint64_t record_bytes = 0;   // Of its last two depths, which a new owner would need.
 };
 
 struct StepOutput {
