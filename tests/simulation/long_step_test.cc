@@ -131,7 +131,12 @@ TEST_P(LongStepTest, StragglerLeavesWithinAStep) {
   for (const NodeId node_id : {0, 2}) {
     start_job(3);
     enter_long_step();
-    const std::size_t depth = get_depth();
+    // A member is retired only if it would make the step three times as long. After 30 s, one with
+    // a small share has too few tasks left for that.
+    const std::size_t depth = get_depth() + 1;
+    job_->wait_for_depth(0, depth - 1);
+    job_->simulator.run_for(10s);
+    ASSERT_EQ(get_depth(), depth);
     EXPECT_EQ(job_->count_probes("engine.retire_member"), 0);
     job_->simulator.slow_down_compute(node_id, 8 * kLongStepFactor);
     EXPECT_TRUE(job_->simulator.run_until(
