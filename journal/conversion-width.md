@@ -23,3 +23,15 @@ The final width is that for six keys per unit of the table load. Three trays had
 
 A design now needs 40 instead of 100 million legal positions per machine, and at most 360 per line instead of 800 at 500 machines. Both
 follow from an estimate: 1.3 s for the two conversions, against 55 ms saved in each of 85 wide depths once the paused machines are left out.
+
+## On 499 machines
+
+These are single runs, with all other changes of this release. The two conversions were not timed without those.
+
+| job | conversion and first step, s | reversion, s | a wide round, ms | whole job, s |
+| --- | --: | --: | --: | --: |
+| The deep tray of 33 billion | 0.97 + 0.20 | 0.33 | 100 to 135 | 19.3; 34.1 before, with positions |
+| `sliding-step-40g` | 0.58 + under 0.15 | 0.43 | 100 to 140 | 15.0 |
+
+No search widened a second time. The conversion was no faster than on 225 members: it had a sixth more positions, and each member still builds the plan.
+The driver's own plan stopped the deep tray for another 0.47 s.

@@ -34,6 +34,7 @@ A recovery abandons an open reversion, because its samples are lost. No message 
 | 16 nodes: depths from 160 on, in rounds of several members | 1.04 s in 89 rounds | 0.79 s in 33 rounds |
 | One node, with the first guess of the cost: reversion at depth 174 | 9.7 s | 9.6 s |
 
-The gain on one machine is within the noise. The purpose is a wide search of a deep tray.
+The gain on one machine is within the noise. On 499 machines, the deep tray reverted at depth 338, with 9 million positions, in 0.33 s. Its remaining 400 depths
+took about 2.2 s, at widths of 100, 25, 8 and 1. With positions throughout, they had taken 4.7 s, on more machines and beside paused ones.
 
 **Limits.** A search with `hardest_start` or forced matrices never reverts. The rule that converts again after renewed growth has only unit tests, because no known tray has a second peak.
