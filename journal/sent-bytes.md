@@ -107,3 +107,9 @@ In a thin depth of a deep tray on 500 members, a run has about 200 bytes, and th
 A writer of records gave each owner two buffers, of 19 KB or more. Its owners now share one, which saves a sixth of the allocator's time, or 3% of such a depth. No other item is above 2%.
 
 The sealed lookahead was left as it is. On 499 machines, a search without it took as long, because a round's last member has had none.
+
+## On 499 machines
+
+[The second run](figures-after-0.5.0-cluster.md) had these changes together with the balancer's and the log's, so their shares are not isolated. In one member's profile of `stairwell-piece`,
+the search for matches took 11% of the compute thread, and writing and reading gaps 13%. By that profile, the matches only about repay their time. Huffman coding within the used columns
+has a tenth more bytes and no such search, and is the next thing to try.
