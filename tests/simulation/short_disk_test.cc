@@ -20,6 +20,14 @@ class ShortDiskTest : public ::testing::TestWithParam<std::optional<std::uint64_
     return scenario;
   }
 
+  // The writes of the scenario's small batches would otherwise queue up for dozens of depths.
+  static void speed_up_disks(RunningJob& job) {
+    constexpr std::uint32_t kFactor = 100;
+    job.simulator.get_options().work_duration = {1ms, 2ms, 0, 2ms};
+    for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
+      job.simulator.slow_down_compute(node_id, kFactor);
+  }
+
   static void limit_node_disks(RunningJob& job, std::uint64_t capacity_bytes) {
     for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
       job.simulator.get_disk(node_id).set_capacity(capacity_bytes);
@@ -31,8 +39,8 @@ TEST_P(ShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
   std::uint64_t start_count = 0;
   for (const std::size_t depth : {0, 35, 50, 65}) {
     SCOPED_TRACE(testing::Message() << "depth=" << depth);
-    // The members of a search of matrices have less even shares.
-    RunningJob job(create_scenario(5, GetParam() ? 30'000 : 24'000), 1);
+    RunningJob job(create_scenario(5, 24'000), 1);
+    speed_up_disks(job);
     limit_node_disks(job, 2000);
     if (depth == 0) {
       ASSERT_EQ(job.verify_result(0).recoveries, 0) << "without a pause";
@@ -65,7 +73,9 @@ TEST_P(ShortDiskTest, WorkersRunTheSearchOfNodesWhoseDisksAreFull) {
 }
 
 TEST_P(ShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
-  RunningJob job(create_scenario(3, 1), 50);
+  RunningJob job(create_scenario(3, 1), 1);
+  speed_up_disks(job);
+  job.wait_for_depth(0, 50);
   for (NodeId node_id = 0; node_id < 3; ++node_id) {
     Disk& disk = job.simulator.get_disk(node_id);
     const std::uint64_t release_count = job.count_probes("engine.release_space_for_spills");
