@@ -33,6 +33,7 @@ describes the current release.
 | [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Band migration](band-migration.md), [rounds on 64 machines](rounds-on-64-machines.md) | When do bands move, and where does the time go on real machines? |
 | [Direct frames](direct-frames.md), [messages of a round](messages-of-a-round.md), [balance at 600](balance-at-600.md) | Which messages does a round need, and what limits hundreds of members? |
+| [Traffic-aware balance](traffic-aware-balance.md) | Which bands should share an owner, and how fast should a slow member lose them? |
 | [Measured width](measured-width.md), [steal time](steal-time.md) | How many machines does a depth use, and which? |
 | [Conversion width](conversion-width.md), [reversion](reversion.md) | How does a wide search enter and leave bit matrices? |
 | [Tiles at scale](tiles-at-scale.md) | How many bytes does the fifteen puzzle send? |
