@@ -26,12 +26,15 @@ follow from an estimate: 1.3 s for the two conversions, against 55 ms saved in e
 
 ## On 499 machines
 
-These are single runs, with all other changes of this release. The two conversions were not timed without those.
+These are single runs, with all other changes of this release. [Another entry](figures-after-0.5.0-cluster.md) has the whole jobs.
 
-| job | conversion and first step, s | reversion, s | a wide round, ms | whole job, s |
-| --- | --: | --: | --: | --: |
-| The deep tray of 33 billion | 0.97 + 0.20 | 0.33 | 100 to 135 | 19.3; 34.1 before, with positions |
-| `sliding-step-40g` | 0.58 + under 0.15 | 0.43 | 100 to 140 | 15.0 |
+| job | conversion and first step, s | reversion, s | a wide round, ms |
+| --- | --: | --: | --: |
+| The deep tray of 33 billion | 0.97 + 0.20 | 0.33 | 100 to 135 |
+| `sliding-step-40g` | 0.58 + under 0.15 | 0.43 | 100 to 140 |
 
 No search widened a second time. The conversion was no faster than on 225 members: it had a sixth more positions, and each member still builds the plan.
 The driver's own plan stopped the deep tray for another 0.47 s.
+
+Depths of 7 to 55 million positions take about 55 ms on 400 members, where positions on 100 would take 25 to 50. A later conversion and an earlier reversion still do not pay, by these figures:
+twice the frontier saves about 10 depths of 20 ms at each end, and adds 0.3 to 0.5 s to each conversion. That is an estimate. A cheaper conversion would change it.

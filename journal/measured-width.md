@@ -27,7 +27,7 @@ The members still derive the width themselves, so a fast-growing search widens a
 | `sliding-step-100m`, 4 nodes, at the same widths | 1.48, 1.86 | 1.68, 1.75 |
 | `untuned-sliding-7x6`, 4 nodes, at the same widths | 1.76, 1.80 | 1.74, 1.88 |
 
-On 499 machines, `sliding-step-2g` took 4.1 s instead of 11.3, in single runs that also differ by all other changes of this release. Later jobs there measured multiples of 1 to 3.6.
+[On 499 machines](figures-after-0.5.0-cluster.md), its gain was not isolated. The jobs there measured multiples of 1 to 3.6.
 
 ## Not built
 

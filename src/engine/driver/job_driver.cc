@@ -162,7 +162,9 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
                  state.representation_id() == 0 ? "positions" : "matrices", state.depth());
   }
   retire_stragglers(summary, elapsed);
-  if (state.width() != state_.width() && state_.width() > 0) {
+  // A drain changes the width only slightly, and has its own line.
+  const std::uint32_t lesser_width = std::min(state.width(), state_.width());
+  if (lesser_width > 0 && 2 * std::max(state.width(), state_.width()) >= 3 * lesser_width) {
     spdlog::info("job {}: {} of {} members share depth {}; round_cost_percent={}", request_.job_id,
                  state.width(), state.members_size(), state.depth(), state.round_cost_percent());
   }

@@ -170,10 +170,10 @@ void MemberSelector::omit_paused_machines(Invitation& invitation) {
     record_probe("engine.omit_paused_machine");
     invitation.unusable_ids.insert(node_id);
   }
-  if (std::exchange(omitted_count_, omitted_ids.size()) != omitted_ids.size()) {
-    spdlog::info("job {}: leaving out nodes [{}] for their steal time", invite_call_.job_id(),
-                 fmt::join(omitted_ids, " "));
-  }
+  if (omitted_ids.size() <= 2 * logged_omission_count_) return;
+  logged_omission_count_ = omitted_ids.size();
+  spdlog::info("job {}: leaving out {} nodes for their steal time", invite_call_.job_id(),
+               omitted_ids.size());
 }
 
 StorageSize MemberSelector::sum_capacities() const {

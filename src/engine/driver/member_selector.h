@@ -98,7 +98,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   std::uint64_t member_capacity_bytes_ = UINT64_MAX;
   std::map<NodeId, StorageSize> capacities_;
   StealFilter steal_filter_;
-  std::size_t omitted_count_ = 0;  // In the last invitation.
+  std::size_t logged_omission_count_ = 0;
   bool needs_all_machines_ = false;
   int pending_invitation_count_ = 0;
   bool has_new_candidates_ = false;
