@@ -22,7 +22,19 @@ and a member with an uncopied part of the pending checkpoint must replace that c
 
 ## The pause
 
-See below.
+Twelve one-thread nodes on four cores, each in a network namespace whose output is limited to 40 Mbit/s, run `sliding-piece-2g`. One gets SIGTERM at depth 95, five depths before the widest.
+The programs differ only in the drain, and ran alternately on a machine with a load of over 100. Every result was checked.
+
+| | longest of the next 12 depths, s | those 12 depths, s | the job, s | the stop, s | bytes per position |
+| --- | --- | --- | --- | --- | --- |
+| No stop, either program | 1.9, 1.2 | 14.3, 10.4 | 56, 55 | | 0.60, 0.58 |
+| Handover | 8.5, 9.5, 9.7 | 22.6, 30.4, 23.6 | 63, 128, 67 | 9.6, 10.2, 9.0 | 0.67, 0.82, 0.70 |
+| **Drain** | 3.3, 2.8 | 16.0, 17.7 | 60, 60 | 17.8, 19.6 | 0.64, 0.66 |
+
+The third run of the drain was cut off by the script's timeout, and the 128 s were not examined. The transfer takes about eight rounds here, against two on the real machines. The rest of the cost includes a lost twelfth of the machines, and a checkpoint.
+
+**A failure: draining every straggler.** With one of four nodes running a fifth of the time, `bench/failures slow-node` took 15.8 and 18.5 s with a drain, and 14.9 and 16.6 s with a handover.
+The runs are noisy, but a drain has three more rounds with that member. So among up to 16 members, one that is several times slower still leaves by a handover.
 
 ## Stragglers
 

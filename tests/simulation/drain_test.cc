@@ -76,14 +76,14 @@ TEST_P(DrainTest, DriverHandsOverWithoutAnInterruption) {
 
 // The member with the last slot has another one in the steps that the replay reads.
 TEST_P(DrainTest, RenumberedMemberIsReplayed) {
-  Scenario scenario = create_scenario(7);
-  scenario.tuning.positions_per_thread = 10;
+  Scenario scenario = create_scenario(20);
+  scenario.tuning.positions_per_thread = 1;
   RunningJob job(scenario, 50);
   retire_node(job, 2);
   ASSERT_TRUE(
       job.simulator.run_until([&] { return job.count_probes("engine.remove_member") > 0; }, 30s));
-  job.simulator.run_for(2s);
-  job.simulator.crash_node(6);
+  job.simulator.run_for(500ms);
+  job.simulator.crash_node(19);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
   EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
