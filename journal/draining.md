@@ -18,7 +18,7 @@ A moving range costs less than a handed-over one, because the other members send
 `spec/drain.pml` has the rules. Two came from writing it: a member is drained only in a round *after* its last copy of a trace entry, because the driver can start a trace before the receiver has ended that round;
 and a member with an uncopied part of the pending checkpoint must replace that checkpoint, because the others would confirm it. The simulator found one mistake: `MemberTable` counted the copies in the checksum of the step's runs.
 
-**The release.** A stopping member exits when no member awaits it, no trace runs, and, if its log is [a significant share](logging-and-leaving.md), a later checkpoint is confirmed. That wait ends after 10 s, because short disks confirm none.
+**The release.** A stopping member exits when no member awaits it, no trace runs, and, if its log is [a significant share](logging-and-leaving.md), a later checkpoint is confirmed. That wait ends after 5 s, because short disks confirm none.
 
 ## The pause
 
@@ -57,7 +57,17 @@ with a lag of three rounds, at most one removal per four rounds and at most 15% 
 The delay predicts as well as the steal time, and removes half as many members. But a member is also late if it has more work, and removing the owner of a heavy band would remove one owner after another.
 So the delay decides, with a threshold of 1.5, and steal time is a precondition. That combination was not replayed. Among few members the threshold is higher, up to 9.5 of a possible 10 among four, so the balancer acts first.
 
-The rule does not estimate the work that remains. A search narrows before it ends, and a straggler that becomes idle stays.
+**On 499 machines** ([the runs](figures-after-0.5.0-cluster.md)), each of three trays had 19 or 20 removals, of 63 to 91 members together. The table has the mean round in ms, around a removal.
+The rounds before it were selected for being slow, so the fall overstates the gain. No run was made without the detector, and the SIGTERM of that test missed the members.
+
+| depths | removals | the round of the decision | the three of the drain | the next five |
+| --- | --: | --: | --- | --: |
+| Deep tray, from 50 million positions | 12 | 101 | 103, 102, 116 | 92 |
+| `sliding-step-40g`, the same | 12 | 123 | 100, 147, 113 | 103 |
+| Both, thinner ones | 14 | 61 | 53, 68, 57 | 60 |
+| `stairwell-piece`, from 50 million | 6 | 1,290 | 1,248, 965, 750 | 721 |
+
+So a drain costs far less than the 1.5 rounds that the rule assumes, and in thin depths it shows neither a cost nor a gain. The rule therefore does not estimate the work that remains. A search narrows before it ends, and a straggler that becomes idle stays.
 
 ## Limits
 

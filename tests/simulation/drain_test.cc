@@ -98,7 +98,8 @@ TEST_P(DrainTest, LateMembersWithStealTimeLeaveTogether) {
     job.simulator.slow_down_compute(node_id, 8);
   }
   expect_single_expansions(job, 0);
-  EXPECT_GE(job.count_probes("engine.retire_for_steal_time"), 2);
+  EXPECT_GT(job.count_probes("engine.retire_for_steal_time"), 0);
+  EXPECT_GE(job.count_probes("engine.retire_member"), 2);
   EXPECT_GT(job.count_probes("engine.remove_member"), 0);
   EXPECT_EQ(job.count_probes("engine.interrupt_step"), 0);
 }

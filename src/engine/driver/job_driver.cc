@@ -124,7 +124,7 @@ void JobDriver::start_monitors() {
   attempt_->stall_detector->schedule_check();
   attempt_->step_monitor = std::make_shared<StepMonitor>(
       node_, request_.job_id, attempt_->id, state_, bind_to_attempt([this](NodeId node_id) {
-        retire_member(node_id, /*interrupts_step=*/true);
+        retire_members({node_id}, /*interrupts_step=*/true);
       }));
   attempt_->step_monitor->schedule_check();
   if (request_.options.max_seconds <= 0 && !analysis_) return;

@@ -173,8 +173,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns the usable nodes without the new workers that would not repay their cost.
   std::vector<NodeId> select_machines();
   void retire_stragglers(const wire::RoundSummary& summary, Duration elapsed);
-  // With `interrupts_step`, the member leaves by a handover.
-  void retire_member(NodeId node_id, bool interrupts_step = false);
+  // With `interrupts_step`, the members leave by a handover.
+  void retire_members(const std::vector<NodeId>& node_ids, bool interrupts_step);
+  void retire_member(NodeId node_id, bool interrupts_step);
   void handle_representation_error(const RepresentationError& error);
   void restart_search();
   void start_trace();

@@ -32,7 +32,8 @@ void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration el
        attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
     const bool is_driver = node_id == environment_.node_id;
     if (duration >= (is_driver ? tuning_.driver_straggler_timeout : tuning_.straggler_timeout))
-      retire_member(node_id, /*interrupts_step=*/is_driver || state_.width() <= kMaxHandoverWidth);
+      retire_members({node_id},
+                     /*interrupts_step=*/is_driver || state_.width() <= kMaxHandoverWidth);
   }
   const std::vector<NodeId> node_ids =
       attempt_->steal_detector.add_round(state_, summary, tuning_.driver_straggler_timeout);
@@ -40,10 +41,16 @@ void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration el
   if (attempt_->drain.is_draining() || attempt_->interruption_timer ||
       3 * (state_.members_size() - node_ids.size()) < 2 * std::size_t{state_.share_size()})
     return;
-  for (const NodeId node_id : node_ids) {
-    record_probe("engine.retire_for_steal_time");
-    retire_member(node_id);
-  }
+  if (!node_ids.empty()) record_probe("engine.retire_for_steal_time");
+  retire_members(node_ids, /*interrupts_step=*/false);
+}
+
+void JobDriver::retire_members(const std::vector<NodeId>& node_ids, bool interrupts_step) {
+  const std::size_t earlier_count = attempt_->retired_ids.size();
+  for (const NodeId node_id : node_ids) retire_member(node_id, interrupts_step);
+  if (attempt_->retired_ids.size() == earlier_count) return;
+  spdlog::info("job {}: nodes [{}] delay every depth, and leave the search", request_.job_id,
+               fmt::join(node_ids, " "));
 }
 
 // A stopping member looks slow while it sends its runs.
@@ -53,8 +60,6 @@ void JobDriver::retire_member(NodeId node_id, bool interrupts_step) {
       (node_id == environment_.node_id && attempt_->is_driver_irreplaceable))
     return;
   if (attempt_->retired_ids.insert(node_id).second) {
-    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
-                 node_id);
     record_probe("engine.retire_member");
     ++environment_.search_metrics.straggler_count;
     attempt_->directives.add_retired_node_ids(node_id);
@@ -114,11 +119,11 @@ void JobDriver::release_removed_members() {
                   attempt_->is_releasing = false;
                   if (!is_released) return;
                   for (const NodeId node_id : node_ids) {
-                    spdlog::info("job {}: node {} has left the search", request_.job_id, node_id);
                     attempt_->drain.release_member(node_id);
                     attempt_->selector->remove_member(node_id);
                     attempt_->retired_ids.erase(node_id);
-                    leaving_ids_.erase(node_id);
+                    if (leaving_ids_.erase(node_id) == 0) continue;
+                    spdlog::info("job {}: node {} has left the search", request_.job_id, node_id);
                   }
                 });
 }

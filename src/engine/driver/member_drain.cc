@@ -17,6 +17,8 @@ constexpr std::int64_t kMaxRoundCount = 3;
 constexpr double kLeadRoundCount = 2.5;
 // A round that lasts this many times the average can be stalled, or far larger.
 constexpr int kOverdueRoundFactor = 3;
+// Short or failing disks confirm no checkpoint.
+constexpr Duration kCheckpointTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -44,8 +46,7 @@ void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state,
              is_checkpoint_useful(state, tuning_)) {
     requests_checkpoint_ = true;
     leaver.checkpoint_step = state.step();
-    // Short disks never confirm it.
-    leaver.checkpoint_deadline = std::min(*leaver.deadline, now + tuning_.stall_timeout);
+    leaver.checkpoint_deadline = std::min(*leaver.deadline, now + kCheckpointTimeout);
   }
 }
 

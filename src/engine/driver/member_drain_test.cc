@@ -99,7 +99,7 @@ TEST_F(MemberDrainTest, StoppingMemberWaitsForTheCheckpointThatReplacesItsLog) {
   run_round();
   EXPECT_TRUE(run_round().requests_checkpoint());
   EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101));
-  EXPECT_THAT(drain.list_replaced_ids(state, now + tuning.stall_timeout), ElementsAre(101, 102));
+  EXPECT_THAT(drain.list_replaced_ids(state, now + 5s), ElementsAre(101, 102));
   state.set_checkpoint_step(state.step());
   EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101, 102));
 }
