@@ -24,7 +24,7 @@ relays, tables, moves, and speeds that differ by 12% and vary by 8%. Traces are 
 
 Moves are 1 to 5% of a tray's bytes, and repay even in short depths: without them, `sliding-step-40g` on 500 members took 3.4 instead of 3.1 s with the old balancer.
 In `balance_benchmark --matrices --members 64 --positions-per-thread 2000`, three small trays that chose no constant gave modeled times of 0.85 → 0.77 s (`tray-2-3-slide`),
-0.78 → 0.77 (`tray-3-1-step`) and 0.60 → 0.53 (`tray-3-0-piece`). On 4 loopback nodes, the processor time of two designs of 2 billion stayed within 5%; the machine was too busy for wall times.
+0.78 → 0.77 (`tray-3-1-step`) and 0.60 → 0.53 (`tray-3-0-piece`). On 4 loopback nodes, the processor time of two designs of 2 billion changed by −10 to +4% in six alternating pairs; the machine was too busy for wall times.
 [The runs on 499 machines](figures-after-0.5.0-cluster.md) include this change among many, so they do not isolate it.
 
 ## The design
