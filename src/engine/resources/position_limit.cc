@@ -23,8 +23,13 @@ PositionLimit::PositionLimit(std::uint64_t max_position_count, std::uint64_t pos
 
 void PositionLimit::allocate_bitmap() {
   const std::uint64_t word_count = (max_position_count_ / kPositionsPerBitmapWord) + 1;
-  bitmap_memory_ = accountant_.reserve_bytes_evicting(word_count * sizeof(std::uint64_t),
-                                                      MemoryClass::kEvictable);
+  const std::uint64_t byte_count = word_count * sizeof(std::uint64_t);
+  // A round that needs the bitmap has often filled the memory for runs, and then lasts far longer
+  // without it.
+  constexpr std::uint64_t kHeadroomDivisor = 4;
+  const bool may_use_headroom = byte_count <= accountant_.get_headroom_bytes() / kHeadroomDivisor;
+  bitmap_memory_ = accountant_.reserve_bytes_evicting(
+      byte_count, may_use_headroom ? MemoryClass::kTransient : MemoryClass::kEvictable);
   if (bitmap_memory_) bitmap_ = std::vector<std::atomic<std::uint64_t>>(word_count);
 }
 

@@ -24,6 +24,14 @@ TEST(PositionLimitTest, DetectsDistinctSuccessorsBeforeTheyAreCounted) {
   }
 }
 
+TEST(PositionLimitTest, DetectsSuccessorsWhileOnlyTheHeadroomIsFree) {
+  const MemoryAccountant accountant(/*capacity_bytes=*/10'000, /*headroom_bytes=*/2000);
+  const MemoryReservation run_memory = accountant.charge_bytes(8000);
+  PositionLimit limit(1000, 1, 1, accountant);
+  limit.add_successors(create_keys(0, 2000));
+  EXPECT_TRUE(limit.is_exceeded());
+}
+
 TEST(PositionLimitTest, UsesOnlyCountedPositionsWithoutMemory) {
   PositionLimit limit(1000, 1, 1, MemoryAccountant(10));
   limit.add_successors(create_keys(0, 5000));
