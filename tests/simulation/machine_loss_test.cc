@@ -39,8 +39,12 @@ TEST(WorkerLossTest, NodesResumeFromTheLastCheckpoint) {
     SCOPED_TRACE(testing::Message() << "worker_count=" << worker_count);
     constexpr std::array<std::size_t, 3> kLateDepths{60, 65, 70};
     double share_sum = 0;
-    for (const std::size_t depth : kLateDepths)
-      share_sum += lose_all_workers(create_rented_scenario(worker_count), depth);
+    for (const std::size_t depth : kLateDepths) {
+      const double share = lose_all_workers(create_rented_scenario(worker_count), depth);
+      // With 20 workers, a single loss can exceed 0.3; see docs/known-issues.md.
+      EXPECT_LT(share, worker_count == 9 ? 0.3 : 0.4) << "depth=" << depth;
+      share_sum += share;
+    }
     EXPECT_LT(share_sum / kLateDepths.size(), 0.3);
   }
 }

@@ -1,8 +1,12 @@
 // Faults in searches that barely fit their disks. Durations are simulated time.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <algorithm>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "tests/simulation/large_job.h"
 
@@ -12,8 +16,9 @@ namespace {
 // The parameter is conversion_depth.
 class ShortDiskTest : public ::testing::TestWithParam<std::optional<std::uint64_t>> {
  protected:
-  static Scenario create_scenario(std::size_t machine_count, std::uint64_t run_memory_bytes) {
-    Scenario scenario = create_long_job_scenario(machine_count, 1);
+  static Scenario create_scenario(std::size_t machine_count, std::uint64_t run_memory_bytes,
+                                  std::uint64_t seed = 1) {
+    Scenario scenario = create_long_job_scenario(machine_count, seed);
     scenario.tuning.run_memory_bytes = run_memory_bytes;
     scenario.tuning.max_frame_size = 256;
     scenario.tuning.conversion_depth = GetParam();
@@ -32,6 +37,31 @@ class ShortDiskTest : public ::testing::TestWithParam<std::optional<std::uint64_
     for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
       job.simulator.get_disk(node_id).set_capacity(capacity_bytes);
   }
+
+  static void pause_two_nodes(RunningJob& job, std::size_t depth) {
+    job.wait_for_depth(0, depth);
+    for (const NodeId node_id : {1, 2}) job.simulator.pause_node(node_id);
+    job.simulator.run_for(45s);
+    for (const NodeId node_id : {1, 2}) job.simulator.resume_node(node_id);
+  }
+
+  static void crash_node_after_shortage(RunningJob& job) {
+    job.wait_for_depth(0, 50);
+    for (NodeId node_id = 0; node_id < 3; ++node_id) {
+      Disk& disk = job.simulator.get_disk(node_id);
+      const std::uint64_t release_count = job.count_probes("engine.release_space_for_spills");
+      // Another program leaves little space, until the node has removed its output entries.
+      ASSERT_TRUE(job.simulator.run_until(
+          [&] {
+            disk.set_capacity(disk.get_used_bytes() * 9 / 8);
+            return job.count_probes("engine.release_space_for_spills") > release_count;
+          },
+          5min));
+      disk.set_capacity(Disk::kUnlimitedCapacity);
+    }
+    job.wait_for_depth(0, 110);
+    job.simulator.crash_node(2);
+  }
 };
 
 // The search fits in the memory of five nodes. Three of them must spill, and their disks are full.
@@ -46,10 +76,7 @@ TEST_P(ShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
       ASSERT_EQ(job.verify_result(0).recoveries, 0) << "without a pause";
       continue;
     }
-    job.wait_for_depth(0, depth);
-    for (const NodeId node_id : {1, 2}) job.simulator.pause_node(node_id);
-    job.simulator.run_for(45s);
-    for (const NodeId node_id : {1, 2}) job.simulator.resume_node(node_id);
+    pause_two_nodes(job, depth);
     job.verify_result(0);
     start_count += job.count_probes("engine.start_again_with_empty_disks");
   }
@@ -75,21 +102,7 @@ TEST_P(ShortDiskTest, WorkersRunTheSearchOfNodesWhoseDisksAreFull) {
 TEST_P(ShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
   RunningJob job(create_scenario(3, 1), 1);
   speed_up_disks(job);
-  job.wait_for_depth(0, 50);
-  for (NodeId node_id = 0; node_id < 3; ++node_id) {
-    Disk& disk = job.simulator.get_disk(node_id);
-    const std::uint64_t release_count = job.count_probes("engine.release_space_for_spills");
-    // Another program leaves little space, until the node has removed its output entries.
-    ASSERT_TRUE(job.simulator.run_until(
-        [&] {
-          disk.set_capacity(disk.get_used_bytes() * 9 / 8);
-          return job.count_probes("engine.release_space_for_spills") > release_count;
-        },
-        5min));
-    disk.set_capacity(Disk::kUnlimitedCapacity);
-  }
-  job.wait_for_depth(0, 110);
-  job.simulator.crash_node(2);
+  ASSERT_NO_FATAL_FAILURE(crash_node_after_shortage(job));
   EXPECT_LT(job.verify_result(0).positions_expanded,
             get_large_job_puzzle().result.reachable_positions * 13 / 10);
 }
@@ -153,6 +166,41 @@ TEST_P(ShortDiskTest, NodesReturnToASearchThatAWorkerHasTakenOver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Representations, ShortDiskTest, ::testing::Values(std::nullopt, 20));
+
+// Each write takes 100 to 200 ms, as in the other long scenarios.
+using SlowShortDiskTest = ShortDiskTest;
+
+TEST_P(SlowShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
+  // About one seed in eight fails the job.
+  std::string error;
+  for (std::uint64_t seed = 1; seed <= 80 && error.empty(); ++seed) {
+    RunningJob job(create_scenario(5, 24'000, seed), 1);
+    limit_node_disks(job, 2000);
+    pause_two_nodes(job, /*depth=*/35);
+    error = job.wait_for_end(0).error;
+    if (error.empty()) job.verify_result(0);
+  }
+  EXPECT_THAT(error, ::testing::HasSubstr("nodes cannot store"));
+  // Expected failure; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "error");
+}
+
+TEST_P(SlowShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
+  std::vector<double> ratios;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    RunningJob job(create_scenario(3, 1, seed), 1);
+    ASSERT_NO_FATAL_FAILURE(crash_node_after_shortage(job));
+    ratios.push_back(static_cast<double>(job.verify_result(0).positions_expanded) /
+                     static_cast<double>(get_large_job_puzzle().result.reachable_positions));
+  }
+  const double max_ratio = std::ranges::max(ratios);
+  EXPECT_LT(std::ranges::min(ratios), 1.3);
+  EXPECT_LT(max_ratio, 1.75);
+  // Expected failure; see docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_ratio, 1.3), "max_ratio");
+}
+
+INSTANTIATE_TEST_SUITE_P(Matrices, SlowShortDiskTest, ::testing::Values(20));
 
 }  // namespace
 }  // namespace neroli::simulation
