@@ -671,7 +671,9 @@ TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
       job.simulator.run_for(5s);
     }
     const SearchStatistics statistics = job.verify_result(0);
-    EXPECT_GE(job.count_probes(drains ? "engine.finish_drain" : "engine.handover"), 3);
+    EXPECT_GE(job.count_probes("engine.handover"), 3);
+    // A drained member records this probe in each round until it leaves.
+    EXPECT_GE(job.count_probes("engine.finish_drain"), drains ? 9 : 0);
     EXPECT_EQ(statistics.recoveries, 0);
     EXPECT_EQ(get_repeated_share(statistics), 0);
   }
