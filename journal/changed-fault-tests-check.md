@@ -56,3 +56,22 @@ A second model, which wrote none of these, read them.
 | `PartialCutTest` | Graded bounds per cut, from thousands of measured seeds. | Narrower than 300 s for all but 81 nodes. **Still looser for one seed** than the 25 s of 0.5.0, which that seed met by chance. |
 | `NodeLossTest.CheckpointSurvivesTheLossOfTwoNeighborsOnceFailuresRecur` | The two largest ratios are below 2.2 and 3.2. | Every seed now has a bound. |
 | `WorkerTest.SearchesAsFastAsTheSameNumberOfNodes`, `CheapestResumptionTest.SearchWithoutACheckpointStartsAgainIfMostMembersAreLost` | [Freed from the first wide depth](bugs/test-first-wide-depth.md). | Their limits and seeds are unchanged. The old ones failed for as many seeds in 0.5.0. |
+
+## The changes for 500 machines
+
+A third model, which wrote none of these, read the changes after 8d3f729f. It ran the old setups on that commit ("before") and on 94aeab09 ("after").
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ShortDiskTest.PauseOfTwoNodesDoesNotFailTheJob` | Writes take 1.5 ms instead of 150. An earlier increase of its memory is undone. | **The old test showed a real weakness:** the job failed in 13 of 72 runs before, and in 5 after. The cause, queued writes, is the author's finding. The new test passes on 12 seeds and still requires a new start. The old setup is now an expected failure with a row. |
+| `ShortDiskTest.LossAfterAShortageRepeatsLittleWork` | The same writes. | **The same:** no checkpoint was confirmed from depth 50 to 110, and over 60% was repeated in 6 of 24 runs before, and in 7 after. The new test fails without `resume_logging`. The old setup is now an expected failure with a row. |
+| `WorkerLossTest.NodesResumeFromTheLastCheckpoint` | The mean of three depths is below 0.3, instead of one depth. | **Looser.** With 20 workers, depths 60 to 67 repeat 0.31 to 0.38, so more than one depth was affected. It is no regression: of 42 losses, 11 exceeded 0.3 before (at most 0.47) and 10 after (0.36). Each loss now has a bound: 0.3 with 9 workers, and **still 0.4** with 20, which has a row. |
+| `LongStepTest`, its setup | Waits for a step of over 30 s. | As strict: the premise is still asserted. |
+| `LongStepTest.StragglerLeavesWithinAStep` | The slowdown comes 10 s into a step, instead of 30 s. | An easier fault with the same limits. The old test was wrong: the rule keeps a member that cannot triple the step. It failed in 3 of 24 runs of matrices before and in 9 after, but such a step ended within 123 and 128 s. |
+| `PlannedStopTest.RollingRestartRepeatsNothing` | Runs with and without drains. | **Was looser with drains:** one drain could reach the count of 3. It requires three handovers again, and drains. |
+| Two tests of handovers, `--stops` | The former disable drains, as do a third of the latter's seeds. | They test the same paths as before. `DrainTest` and the other seeds cover drains. |
+| `WorkerTest.HandsItsRangesOverBeforeItStops`, the scenario `stop_minority` | Accept a removal for a handover. | As strict: no work may be repeated. |
+| Three tests of lost copies | Their victims follow the new placement. | As strict. The old victims no longer hold each other's copies. Two names still say "neighbor" for such a holder. |
+| `TestProxy` | Sets `TCP_NODELAY`. | The proxy was wrong. The cuts, the order and the required duplicates are unchanged. |
+| `SnapshotScheduleTest`, tests of the balancer, watermarks and claims | Follow the new policies. | No fault tests. A wide search makes fewer checkpoints by design. The balancer's first epoch may move 10 units instead of 6. |
+| Seeds, models, planted bugs, required probes | More thresholds, behaviors, bugs and probes. None is removed. | Stricter. |
