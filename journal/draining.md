@@ -34,7 +34,7 @@ The programs differ only in the drain, and ran alternately on a machine with a l
 The third run of the drain was cut off by the script's timeout, and the 128 s were not examined. The transfer takes about eight rounds here, against two on the real machines. The rest of the cost includes a lost twelfth of the machines, and a checkpoint.
 
 **A failure: draining every straggler.** With one of four nodes running a fifth of the time, `bench/failures slow-node` took 15.8 and 18.5 s with a drain, and 14.9 and 16.6 s with a handover.
-The runs are noisy, but a drain has three more rounds with that member. So among up to 16 members, one that is several times slower still leaves by a handover.
+The runs are noisy, but a drain has three more rounds with that member. So among up to 40 members (a bound that I did not measure), one that is several times slower still leaves by a handover.
 
 ## Stragglers
 

@@ -77,6 +77,7 @@ TEST_P(DrainTest, DriverHandsOverWithoutAnInterruption) {
 // The member with the last slot has another one in the steps that the replay reads.
 TEST_P(DrainTest, RenumberedMemberIsReplayed) {
   Scenario scenario = create_scenario(20);
+  scenario.tuning.significant_share_divisor = 16;
   scenario.tuning.positions_per_thread = 1;
   RunningJob job(scenario, 50);
   retire_node(job, 2);

@@ -27,13 +27,13 @@ void JobDriver::request_handover() {
 
 void JobDriver::retire_stragglers(const wire::RoundSummary& summary, Duration elapsed) {
   // Among few members, a handover costs less than a drain's three rounds with a far slower one.
-  constexpr std::uint32_t kMaxHandoverWidth = 16;
+  const bool is_narrow = is_significant_share(1, state_.width(), tuning_);
   for (const auto& [node_id, duration] :
        attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
     const bool is_driver = node_id == environment_.node_id;
     if (duration >= (is_driver ? tuning_.driver_straggler_timeout : tuning_.straggler_timeout))
       retire_members({node_id},
-                     /*interrupts_step=*/is_driver || state_.width() <= kMaxHandoverWidth);
+                     /*interrupts_step=*/is_driver || is_narrow);
   }
   const std::vector<NodeId> node_ids =
       attempt_->steal_detector.add_round(state_, summary, tuning_.driver_straggler_timeout);
