@@ -7,7 +7,7 @@ and the leaver alone sent all its runs, candidates and retained input included, 
 
 | option | what remains of the cost | verdict |
 | --- | --- | --- |
-| A handover, as [before](leaving-within-a-step.md) | All of it | Kept for idle members, rounds of over 10 s and stalled ones. |
+| A handover, as [before](leaving-within-a-step.md) | All of it | Kept for idle members, and rounds that are stalled or too long for the deadline. |
 | Drain the leaver, and then hand over | A step without a lookahead, a barrier, 500 listings, a join, three rounds of replay, and the balancer's forecast: about 1 s and part of a round | Only for the driver, which cannot be replaced within an attempt. |
 | Keep the leaver's slot as a hole in the grid | Each route needs a detour, and the holes accumulate. | Not built. |
 | **Drain it, and renumber the last member into its slot** | The moves, and about 20 new links | Chosen. |
@@ -32,6 +32,9 @@ The programs differ only in the drain, and ran alternately on a machine with a l
 | **Drain** | 3.3, 2.8 | 16.0, 17.7 | 60, 60 | 17.8, 19.6 | 0.64, 0.66 |
 
 The third run of the drain was cut off by the script's timeout, and the 128 s were not examined. The transfer takes about eight rounds here, against two on the real machines. The rest of the cost includes a lost twelfth of the machines, and a checkpoint.
+
+**A failure: one deadline for every width.** With 35 s, stops in `faults_large_rolling-restart_positions` took 19 to 36 s on a loaded machine, against a limit of 15. A handover of few members pauses
+few machines, so the deadline is now 4.4 s up to 16 members, and 35 s only from 128. The runs above precede that change, and would now hand over.
 
 **A failure: draining every straggler.** With one of four nodes running a fifth of the time, `bench/failures slow-node` took 15.8 and 18.5 s with a drain, and 14.9 and 16.6 s with a handover.
 The runs are noisy, but a drain has three more rounds with that member. So among up to 40 members (a bound that I did not measure), one that is several times slower still leaves by a handover.

@@ -36,6 +36,7 @@ class DrainTest : public testing::TestWithParam<bool> {
     Scenario scenario = create_long_job_scenario(node_count, 1);
     scenario.tuning.min_lookahead_key_count = 1;
     scenario.tuning.has_small_bands = true;
+    scenario.tuning.drain_timeout *= 8;  // As in a wide search.
     if (GetParam()) scenario.tuning.conversion_depth = 20;
     return scenario;
   }

@@ -662,7 +662,7 @@ TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
   for (const bool drains : {false, true}) {
     SCOPED_TRACE(testing::Message() << "drains=" << drains);
     Scenario scenario = create_long_job_scenario(9, 1);
-    if (!drains) scenario.tuning.drain_timeout = {};
+    scenario.tuning.drain_timeout *= drains ? 8 : 0;  // A wide search has 8 times as long.
     RunningJob job(scenario, 50);
     for (NodeId first_id = 0; first_id < 9; first_id += 3) {
       const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};

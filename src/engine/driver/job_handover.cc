@@ -82,7 +82,11 @@ bool JobDriver::drain_member(NodeId node_id, bool is_straggler) {
   release_removed_members();
   if (!drain.needs_handover(state_, now) && !(is_tracing() && drain.is_overdue(node_id, now)))
     return true;
-  if (has_begun) schedule_interruption({});  // The member has waited already.
+  if (!has_begun) return false;
+  // The member has waited already. Most of handover_timeout remains, also after a long drain.
+  schedule_interruption({});
+  attempt_->leave_time =
+      std::clamp(drain.get_stop_time(node_id), now - (tuning_.handover_timeout / 4), now);
   return false;
 }
 

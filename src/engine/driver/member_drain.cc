@@ -17,19 +17,26 @@ constexpr std::int64_t kMaxRoundCount = 3;
 constexpr double kLeadRoundCount = 2.5;
 // A round that lasts this many times the average can be stalled, or far larger.
 constexpr int kOverdueRoundFactor = 3;
+// A handover pauses all members, so the time for a drain is proportional to the width, within
+// these.
+constexpr std::uint32_t kMinTimeoutWidth = 16;
+constexpr std::uint32_t kMaxTimeoutWidth = 128;
 // Short or failing disks confirm no checkpoint.
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
 std::int64_t MemberDrain::count_available_rounds() const {
-  return static_cast<std::int64_t>(Seconds(tuning_.drain_timeout) / (round_time_ + Duration(1)) -
+  return static_cast<std::int64_t>(Seconds(timeout_) / (round_time_ + Duration(1)) -
                                    kLeadRoundCount);
 }
 
 void MemberDrain::add_member(NodeId node_id, bool is_straggler, TimePoint now) {
   Leaver& leaver = leavers_[node_id];
-  if (!is_straggler && !leaver.deadline) leaver.deadline = now + tuning_.drain_timeout;
+  if (!is_straggler && !leaver.deadline) {
+    leaver.stop_time = now;
+    leaver.deadline = now + timeout_;
+  }
   if (is_draining() || leaver.is_removed) return;
   round_count_ =
       std::clamp<std::int64_t>(count_available_rounds(), 1, is_straggler ? 1 : kMaxRoundCount);
@@ -53,6 +60,8 @@ void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state,
 void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed, TimePoint now) {
   round_time_ = round_end_time_ ? (round_time_ + elapsed) / 2 : elapsed;
   round_end_time_ = now;
+  timeout_ = tuning_.drain_timeout * std::clamp(state.width(), kMinTimeoutWidth, kMaxTimeoutWidth) /
+             kMaxTimeoutWidth;
   // An idle straggler delays no round.
   for (const std::uint32_t slot : list_slots(state)) {
     const NodeId node_id = state.members(static_cast<int>(slot)).node_id();

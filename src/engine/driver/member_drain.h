@@ -28,9 +28,13 @@ class MemberDrain {
 
   [[nodiscard]] bool contains(NodeId node_id) const { return leavers_.contains(node_id); }
   [[nodiscard]] bool is_draining() const { return round_count_ > 0; }
-  // Returns true if `node_id` has been stopping for drain_timeout. Precondition: contains(node_id).
+  // Returns true if `node_id` has been stopping for too long. Precondition: contains(node_id).
   [[nodiscard]] bool is_overdue(NodeId node_id, TimePoint now) const {
     return now >= leavers_.at(node_id).deadline.value_or(TimePoint::max());
+  }
+  // Returns when the stop of `node_id` has begun. Precondition: contains(node_id).
+  [[nodiscard]] TimePoint get_stop_time(NodeId node_id) const {
+    return leavers_.at(node_id).stop_time;
   }
   // Returns true if the members that are not yet removed need a handover instead.
   [[nodiscard]] bool needs_handover(const wire::SearchState& state, TimePoint now) const;
@@ -43,6 +47,7 @@ class MemberDrain {
  private:
   struct Leaver {
     std::optional<TimePoint> deadline;  // Only if it stops.
+    TimePoint stop_time = TimePoint::max();
     bool is_removed = false;
     // A removed one stays until this checkpoint is confirmed, or until that time.
     std::uint64_t checkpoint_step = 0;
@@ -51,7 +56,7 @@ class MemberDrain {
 
   void record_removal(Leaver& leaver, const wire::SearchState& state, TimePoint now);
   [[nodiscard]] std::vector<std::uint32_t> list_slots(const wire::SearchState& state) const;
-  // Returns the number of rounds that can move ranges within drain_timeout.
+  // Returns the number of rounds that can move ranges within timeout_.
   [[nodiscard]] std::int64_t count_available_rounds() const;
 
   const SearchTuning& tuning_;
@@ -60,6 +65,7 @@ class MemberDrain {
   std::uint64_t removal_step_ = 0;
   std::size_t lost_log_count_ = 0;  // Of the members that have stopped since the last checkpoint.
   bool requests_checkpoint_ = false;
+  Duration timeout_{};     // Of a stop at the current width.
   Duration round_time_{};  // A moving average.
   std::optional<TimePoint> round_end_time_;
 };

@@ -15,6 +15,7 @@ class MemberDrainTest : public ::testing::Test {
   MemberDrainTest() {
     for (NodeId slot = 0; slot < 5; ++slot) state.add_members()->set_node_id(100 + slot);
     state.set_width(4);
+    tuning.drain_timeout = 8 * 35s;  // An eighth remains at this width.
   }
 
   // Returns the directives of the round.
@@ -64,6 +65,16 @@ TEST_F(MemberDrainTest, StalledRoundOrTheDeadlineNeedsAHandover) {
   EXPECT_TRUE(drain.needs_handover(state, now + 4s));
   while (!drain.is_overdue(102, now)) run_round();
   EXPECT_TRUE(drain.needs_handover(state, now));
+}
+
+TEST_F(MemberDrainTest, OnlyAWideSearchDrainsDuringRoundsOfSeconds) {
+  tuning.drain_timeout = 35s;
+  run_round(2s);
+  drain.add_member(102, /*is_straggler=*/false, now);
+  EXPECT_TRUE(drain.needs_handover(state, now));
+  state.set_width(500);
+  run_round(2s);
+  EXPECT_FALSE(drain.needs_handover(state, now));
 }
 
 TEST_F(MemberDrainTest, IdleMemberNeedsAHandover) {
