@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/errors.h"
+#include "jobs/job_record.h"
 #include "jobs/record_store.h"
 
 namespace neroli {
@@ -25,7 +26,11 @@ class MemoryRecordStore final : public RecordStore {
   void erase_note() { note_.bytes.clear(); }
   // Leaves the store as release 0.3.0 would have written it.
   void erase_replica_state() { replica_state_.reset(); }
-  [[nodiscard]] bool has_records() const { return !records_.empty(); }
+  // Ignores claim records, as RecordIndex::get_record_count does.
+  [[nodiscard]] bool has_job_records() const {
+    return std::ranges::any_of(records_,
+                               [](const auto& entry) { return !is_claim_record(entry.second); });
+  }
   // Returns true if a tombstone was written since the last erase_free_space.
   [[nodiscard]] bool has_residue() const { return has_residue_; }
   [[nodiscard]] std::size_t get_read_count() const { return read_count_; }

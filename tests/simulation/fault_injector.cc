@@ -402,10 +402,11 @@ void FaultInjector::stop_node(NodeId node_id, bool is_rebooted) {
   budget_.record_reboot(node_id);
 }
 
-// Precondition: all nodes are stopped. An empty store of release 0.3.0 counts as a lost disk.
+// Precondition: all nodes are stopped. Release 0.3.0 has no claim records, and its store without a
+// job record counts as a lost disk.
 void FaultInjector::prepare_upgrade() {
   if (!cluster_.stale_nodes.empty() ||
-      !std::ranges::all_of(cluster_.stores, &MemoryRecordStore::has_records)) {
+      !std::ranges::all_of(cluster_.stores, &MemoryRecordStore::has_job_records)) {
     return;
   }
   record_probe("fault.upgrade");
