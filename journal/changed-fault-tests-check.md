@@ -68,7 +68,9 @@ A third model, which wrote none of these, read the changes after 8d3f729f. It ra
 | `WorkerLossTest.NodesResumeFromTheLastCheckpoint` | The mean of three depths is below 0.3, instead of one depth. | **Looser.** With 20 workers, depths 60 to 67 repeat 0.31 to 0.38, so more than one depth was affected. It is no regression: of 42 losses, 11 exceeded 0.3 before (at most 0.47) and 10 after (0.36). Each loss now has a bound: 0.3 with 9 workers, and **still 0.4** with 20, which has a row. |
 | `LongStepTest`, its setup | Waits for a step of over 30 s. | As strict: the premise is still asserted. |
 | `LongStepTest.StragglerLeavesWithinAStep` | The slowdown comes 10 s into a step, instead of 30 s. | An easier fault with the same limits. The old test was wrong: the rule keeps a member that cannot triple the step. It failed in 3 of 24 runs of matrices before and in 9 after, but such a step ended within 123 and 128 s. |
-| `PlannedStopTest.RollingRestartRepeatsNothing` | Runs with and without drains. | **Was looser with drains:** one drain could reach the count of 3. It requires three handovers again, and drains. |
+| `PlannedStopTest.RollingRestartRepeatsNothing` | Runs with and without drains. | **Was looser with drains:** one drain could reach the count of 3. It requires three handovers again, and drains. A later change gave it only a wide search's deadline, so it now also runs with the default. |
+| `DrainTest`, `MemberDrainTest`, `--stops` | Eight times the `drain_timeout`. | As strict: a narrow search now gets an eighth of it, so the deadlines are the same, or a little longer with over 16 members. The tests of stragglers follow the new rule and probe. |
+| `FaultInjector::prepare_upgrade` | Requires a job record in every store, instead of any record. | [The fault was wrong](bugs/test-upgrade-with-only-claims.md): 0.3.0 has no claim records. By its author's count, 25 upgrades remain of 26. |
 | Two tests of handovers, `--stops` | The former disable drains, as do a third of the latter's seeds. | They test the same paths as before. `DrainTest` and the other seeds cover drains. |
 | `WorkerTest.HandsItsRangesOverBeforeItStops`, the scenario `stop_minority` | Accept a removal for a handover. | As strict: no work may be repeated. |
 | Three tests of lost copies | Their victims follow the new placement. | As strict. The old victims no longer hold each other's copies. Two names still say "neighbor" for such a holder. |

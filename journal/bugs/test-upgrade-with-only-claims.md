@@ -1,6 +1,6 @@
 # The simulator upgraded a store that release 0.3.0 cannot have written
 
-**Found by** CI, whose search for a missing probe reached seed 3633. A model changed the fault, so it needs a second reader.
+**Found by** CI, whose search for a missing probe reached seed 3633. A model changed the fault, and [another checked it](../changed-fault-tests-check.md).
 
 **Symptom.** `simulate_cluster 3633` timed out. After a simulated upgrade of three nodes and the loss of one disk, all nodes waited for the operator.
 

@@ -659,10 +659,11 @@ TEST(PlannedStopTest, NodesThatStayDownTakeNoWorkWithThem) {
 }
 
 TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
-  for (const bool drains : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "drains=" << drains);
+  // No drains, the default, and the deadline of a wide search.
+  for (const int timeout_factor : {0, 1, 8}) {
+    SCOPED_TRACE(testing::Message() << "timeout_factor=" << timeout_factor);
     Scenario scenario = create_long_job_scenario(9, 1);
-    scenario.tuning.drain_timeout *= drains ? 8 : 0;  // A wide search has 8 times as long.
+    scenario.tuning.drain_timeout *= timeout_factor;
     RunningJob job(scenario, 50);
     for (NodeId first_id = 0; first_id < 9; first_id += 3) {
       const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
@@ -673,7 +674,7 @@ TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
     const SearchStatistics statistics = job.verify_result(0);
     EXPECT_GE(job.count_probes("engine.handover"), 3);
     // A drained member records this probe in each round until it leaves.
-    EXPECT_GE(job.count_probes("engine.finish_drain"), drains ? 9 : 0);
+    EXPECT_GE(job.count_probes("engine.finish_drain"), timeout_factor == 8 ? 9 : 0);
     EXPECT_EQ(statistics.recoveries, 0);
     EXPECT_EQ(get_repeated_share(statistics), 0);
   }
