@@ -80,7 +80,8 @@ constexpr auto list_selection_indices() {
 // register on AMD CPUs. The compiler would choose them if it knew that this value is zero.
 HWY_INLINE __m512i create_opaque_zeros() {
   __m512i zeros;
-  asm volatile("vpxord %x0, %x0, %x0" : "=v"(zeros));
+  // Clang 19 prints an invalid operand for the modifier %x with zmm16 to zmm31.
+  asm volatile("vpxord %0, %0, %0" : "=v"(zeros));
   return zeros;
 }
 #endif
