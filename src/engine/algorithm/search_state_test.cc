@@ -116,6 +116,7 @@ TEST(SearchStateTest, TablesCountTowardTheWidthUntilTheWorkHasDeclined) {
   wire::SearchState state;
   add_digest(*state.mutable_expected_digests(), kOlderRole, {10'000, 0});
   add_digest(*state.mutable_expected_digests(), kPreviousRole, {10'000, 0});
+  state.set_representation_id(RepresentationChoice{RepresentationKind::kMatrices}.encode_id());
   state.set_table_load(1'000'000);
   state.set_work_nanoseconds(30'000'000);
   state.set_max_work_nanoseconds(60'000'000);
