@@ -61,7 +61,7 @@ The delay predicts as well as the steal time, and removes half as many members. 
 So the delay decides, with a threshold of 1.5, and steal time is a precondition. That combination was not replayed. Among few members the threshold is higher, up to 9.5 of a possible 10 among four, so the balancer acts first.
 
 **On 499 machines** ([the runs](figures-after-0.5.0-cluster.md)), each of three trays had 19 or 20 removals, of 63 to 91 members together. The table has the mean round in ms, around a removal.
-The rounds before it were selected for being slow, so the fall overstates the gain. No run was made without the detector, and the SIGTERM of that test missed the members.
+The rounds before it were selected for being slow, so the fall overstates the gain. No run was made without the detector, and the SIGTERM of that test missed the members. Two later ones paused nothing.
 
 | depths | removals | the round of the decision | the three of the drain | the next five |
 | --- | --: | --: | --- | --: |
