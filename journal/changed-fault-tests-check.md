@@ -73,6 +73,7 @@ A third model, which wrote none of these, read the changes after 8d3f729f. It ra
 | `FaultInjector::prepare_upgrade` | Requires a job record in every store, instead of any record. | [The fault was wrong](bugs/test-upgrade-with-only-claims.md): 0.3.0 has no claim records. By its author's count, 25 upgrades remain of 26. |
 | Two tests of handovers, `--stops` | The former disable drains, as do a third of the latter's seeds. | They test the same paths as before. `DrainTest` and the other seeds cover drains. |
 | `WorkerTest.HandsItsRangesOverBeforeItStops`, the scenario `stop_minority` | Accept a removal for a handover. | As strict: no work may be repeated. |
+| The scenario `rolling-restart` | Accepts a drain for a handover. | The old test was wrong: it failed in CI when three members were drained and the job ended before the driver's turn. As strict, by another model's reading, which also found that `choose_unretired_worker` matched an outdated log line. |
 | Three tests of lost copies | Their victims follow the new placement. | As strict. The old victims no longer hold each other's copies. Two names still say "neighbor" for such a holder. |
 | `TestProxy` | Sets `TCP_NODELAY`. | The proxy was wrong. The cuts, the order and the required duplicates are unchanged. |
 | `SnapshotScheduleTest`, tests of the balancer, watermarks and claims | Follow the new policies. | No fault tests. A wide search makes fewer checkpoints by design. The balancer's first epoch may move 10 units instead of 6. |

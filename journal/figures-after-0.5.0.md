@@ -37,3 +37,15 @@ The machine had a load of 40 to 60, and equal runs differed by up to 40%. Each f
 
 None of the last six was kept, and the pack is not shown to be faster than with 0.5.0. Only the free lists gained in every series: glibc keeps 7 blocks per size and thread, and only an
 environment variable raises that. They would be an allocator of our own, whose blocks keep pages resident on nodes of 64 MiB, and the allocator takes under 2% of a large search on 499 machines.
+
+## After the changes for speed
+
+`bench/compare` against 0.5.0, with three alternating runs of each of its 58 cases, on 32 otherwise idle virtual cores:
+
+| commit | time, geometric mean | memory | cases over 1.1 |
+| --- | --: | --: | --- |
+| b313486f | 0.97 | 1.01 | `untuned-parking-step` on 3 nodes 1.18; `parking-deep` 1.13 |
+| 3e0ba9bc | 0.99 | 1.03 | `parking-deep` 1.17; the pack of 2,000 jobs 1.12 |
+
+The first and the last of those cases had 1.05 in the other comparison. **`parking-deep` misses the bound of 1.1 in both,** by 30 ms. On another, busy machine, 15 alternating runs had medians of
+143 ms with 0.5.0, 148 ms before these changes and 151 ms after them. No function stands out in its profile.

@@ -33,7 +33,7 @@ EVENTS = {
     "restarts at depth 0": "starting at depth 0",
     "conversions": "converting",
     "link checks": "for their failed links",
-    "retirements": "leaves the search",
+    "retirements": "delay every depth",
     "handovers": "taking over",
     "lost trace entries": "a trace entry is lost",
 }

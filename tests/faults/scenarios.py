@@ -101,7 +101,7 @@ class LargeJob:
     def choose_unretired_worker(self) -> int:
         """On busy cores, a worker can have been retired. Its loss would need no recovery."""
         worker_ids = self.list_worker_ids()
-        pattern = f"job {self.job['id']}: node {{}} .*leaves the search"
+        pattern = rf"job {self.job['id']}: nodes \[[^]]*\b{{}}\b[^]]*\] delay every depth"
         unretired_ids = [
             node_id
             for node_id in worker_ids
@@ -136,6 +136,14 @@ class LargeJob:
         self.check_repeated_work(max_repeated_share)
         if not self.cluster.find_log_lines(f"job {self.job['id']}: resuming at depth"):
             raise ScenarioError("the job has never resumed")
+
+    def require_planned_departure(self) -> None:
+        """Waits for the job's end, and checks that a drain or a handover has repeated no work."""
+        self.wait_for_end()
+        self.check_repeated_work(max_repeated_share=0)
+        pattern = f"job {self.job['id']}: (resuming at depth|node .* has left the search)"
+        if not self.cluster.find_log_lines(pattern):
+            raise ScenarioError("no member has left the search")
 
     def check_repeated_work(self, max_repeated_share: float) -> None:
         """Precondition: the job has ended."""
@@ -519,17 +527,13 @@ def restart_each_node(large: LargeJob) -> None:
         large.cluster.start_nodes([node_id])
         large.cluster.wait_until_healthy([node_id])
         large.wait_for_end(timeout=1)
-    large.require_resumption(max_repeated_share=0)
+    large.require_planned_departure()
 
 
 def stop_minority(large: LargeJob) -> None:
     large.wait_for_fraction(0.2)
     large.cluster.kill_nodes(large.choose_largest_minority(), signal.SIGTERM)
-    large.wait_for_end()
-    large.check_repeated_work(max_repeated_share=0)
-    pattern = f"job {large.job['id']}: (resuming at depth|node .* has left the search)"
-    if not large.cluster.find_log_lines(pattern):
-        raise ScenarioError("no member has left the search")
+    large.require_planned_departure()
 
 
 def stop_node_during_fault(large: LargeJob, fault: str) -> None:
