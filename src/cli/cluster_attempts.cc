@@ -1,8 +1,8 @@
 #include "cli/cluster_attempts.h"
 
 #include <algorithm>
-#include <memory>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "api/generation_route.h"
 
@@ -13,9 +13,23 @@ using client::Json;
 
 // Each attempt takes a thread and a socket of this process.
 constexpr std::size_t kMaxConcurrentAttempts = 512;
-constexpr std::chrono::seconds kAttemptTimeout{30};
-// Other packs can fill the nodes' queues, and searches their memory.
-constexpr std::chrono::seconds kMinAttemptRetryTimeout{60};
+// An attempt can wait for others, or have hundreds of pieces, so probes detect a failed node.
+constexpr std::chrono::minutes kAttemptTimeout{10};
+constexpr std::chrono::seconds kProbeInterval{1};
+constexpr std::chrono::seconds kProbeTimeout{3};
+constexpr std::chrono::seconds kSilentProbeInterval{15};
+
+class AttemptStoppedError : public std::exception {};
+
+bool probe_node(const client::Endpoint& endpoint) {
+  try {
+    client::HttpConnection(endpoint, "")
+        .send_request({client::Method::kGet, "/healthz", ""}, kProbeTimeout);
+    return true;
+  } catch (const client::ConnectionError&) {
+    return false;
+  }
+}
 
 // Assumes that all nodes are like the one that answers.
 std::size_t count_cluster_threads(const client::ClusterAccess& access) {
@@ -31,26 +45,72 @@ std::size_t count_cluster_threads(const client::ClusterAccess& access) {
 
 }  // namespace
 
-void run_attempts_on_cluster(const client::ClusterAccess& access, GeneratorOptions& options) {
+ClusterAttemptRunner::ClusterAttemptRunner(client::ClusterAccess access, std::size_t thread_count) {
   const std::size_t cluster_thread_count = count_cluster_threads(access);
-  if (options.thread_count == 0) options.thread_count = cluster_thread_count;
-  options.thread_count = std::min(options.thread_count, kMaxConcurrentAttempts);
-  const auto clients = std::make_shared<std::vector<client::FailoverClient>>();
-  clients->reserve(options.thread_count);
-  for (std::size_t index = 0; index < options.thread_count; ++index) {
-    client::FailoverClient& client = clients->emplace_back(access);
-    client.select_node(access.endpoints[index % access.endpoints.size()].address);
-    client.extend_retry_timeout(kMinAttemptRetryTimeout);
+  if (thread_count == 0) thread_count = cluster_thread_count;
+  access.retry_timeout = kProbeTimeout;  // Then run_attempt records the failure, and continues.
+  for (std::size_t index = 0; index < std::min(thread_count, kMaxConcurrentAttempts); ++index) {
+    clients_.emplace_back(access).select_node(
+        access.endpoints[index % access.endpoints.size()].address);
   }
-  options.run_attempt = [clients](std::size_t thread_index, const CardAttempt& attempt,
-                                  const std::stop_token& /*stop_token*/) {
-    return decode_cards(clients->at(thread_index)
-                            .send_request(
-                                {client::Method::kPost, kGenerationPath,
-                                 encode_card_attempt(attempt, NEROLI_VERSION).dump()},
-                                [](const Json& body) { return body.contains("cards"); },
-                                kAttemptTimeout));
-  };
+}
+
+Cards ClusterAttemptRunner::run_attempt(std::size_t thread_index, const CardAttempt& attempt,
+                                        const std::stop_token& stop_token) {
+  const client::Request request{
+      client::Method::kPost, kGenerationPath, encode_card_attempt(attempt, NEROLI_VERSION).dump(),
+      [&](const client::Endpoint& endpoint, std::chrono::milliseconds wait_duration) {
+        if (stop_token.stop_requested()) throw AttemptStoppedError();
+        check_node(endpoint, wait_duration);
+      }};
+  while (true) {
+    try {
+      const Json reply = clients_.at(thread_index)
+                             .send_request(
+                                 request, [](const Json& body) { return body.contains("cards"); },
+                                 kAttemptTimeout);
+      record_outcome("");
+      return decode_cards(reply);
+    } catch (const client::UnavailableError& error) {
+      // The other threads' attempts can have filled the nodes' queues or memory.
+      record_outcome(error.what());
+    } catch (const AttemptStoppedError&) {
+      return {};
+    }
+  }
+}
+
+std::optional<std::string> ClusterAttemptRunner::find_outage(Clock::duration min_duration) const {
+  const std::scoped_lock lock(mutex_);
+  if (failure_.empty() || Clock::now() - progress_time_ < min_duration) return std::nullopt;
+  return failure_;
+}
+
+void ClusterAttemptRunner::check_node(const client::Endpoint& endpoint,
+                                      std::chrono::milliseconds wait_duration) {
+  const std::string address = format_network_address(endpoint.address);
+  std::unique_lock lock(mutex_);
+  NodeState& state = node_states_[address];
+  if (Clock::now() >= state.next_probe_time &&
+      (state.is_silent || wait_duration > kProbeInterval)) {
+    state.next_probe_time = Clock::time_point::max();
+    lock.unlock();
+    const bool is_silent = !probe_node(endpoint);
+    if (is_silent) {
+      record_outcome("the cluster is unavailable (" + address + " does not answer)");
+    } else if (wait_duration > kProbeInterval) {
+      record_outcome("");
+    }
+    lock.lock();
+    state = {Clock::now() + (is_silent ? kSilentProbeInterval : kProbeInterval), is_silent};
+  }
+  if (state.is_silent) throw client::ConnectionError("the node does not answer");
+}
+
+void ClusterAttemptRunner::record_outcome(std::string failure) {
+  const std::scoped_lock lock(mutex_);
+  if (failure.empty()) progress_time_ = Clock::now();
+  failure_ = std::move(failure);
 }
 
 }  // namespace neroli::cli

@@ -26,6 +26,7 @@ using boost::system::system_error;
 using ResponseParser = http::response_parser<http::string_body>;
 
 constexpr std::chrono::seconds kConnectTimeout{2};
+constexpr std::chrono::milliseconds kWaitCallbackInterval{20};
 constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
 // Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
@@ -48,6 +49,7 @@ class HttpConnection::Implementation {
                         std::size_t min_progress_bytes) {
     ResponseParser parser;
     is_upload_slow_ = false;
+    on_wait_ = request.on_wait;
     const bool was_open = tcp_stream_.socket().is_open();
     try {
       if (!was_open) open_connection(timeout);
@@ -97,6 +99,16 @@ class HttpConnection::Implementation {
     beast::error_code result;
     start_operation([&result](beast::error_code error, auto&&...) { result = error; });
     io_context_.restart();
+    try {
+      for (int count = 0; on_wait_ && !io_context_.stopped(); ++count) {
+        on_wait_(endpoint_, count * kWaitCallbackInterval);
+        io_context_.run_for(kWaitCallbackInterval);
+      }
+    } catch (...) {
+      tcp_stream_.close();
+      io_context_.run();  // The operation refers to the callers' variables.
+      throw;
+    }
     io_context_.run();
     if (result) throw system_error(result);
   }
@@ -205,6 +217,7 @@ class HttpConnection::Implementation {
   std::optional<asio::ssl::context> tls_context_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
   beast::flat_buffer buffer_;
+  WaitCallback on_wait_;         // Of the current request.
   bool is_upload_slow_ = false;  // A write of this request succeeded after kMinSlowUploadDuration.
 };
 

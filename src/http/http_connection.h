@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -24,10 +25,15 @@ inline constexpr std::size_t kDefaultMinProgressBytes = std::size_t{128} << 10;
 
 enum class Method : std::uint8_t { kGet, kPost };
 
+// Receives the time for which `endpoint` has neither sent nor accepted a byte. An exception closes
+// the connection, and ends the request.
+using WaitCallback = std::function<void(const Endpoint& endpoint, std::chrono::milliseconds)>;
+
 struct Request {
   Method method = Method::kGet;
   std::string target;
   std::string json_body;
+  WaitCallback on_wait = nullptr;  // Optional. Called before each wait, and every 20 ms of it.
 };
 
 struct Response {

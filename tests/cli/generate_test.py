@@ -152,6 +152,38 @@ class GenerateTest(CommandTest):
         self.assertIn("found only 2 of 5 cards", process.stderr)
         self.assertEqual(len(self.check_pack(process.stdout)[1]), 2)
 
+    def test_lots_reach_the_top_of_their_range_or_a_warning_says_so(self):
+        request = ("generate", "--walls", "1-2", "--cars", 12, "--trucks", 4, "--seed", 1)
+        process = self.run_neroli(*request, "--count", 3, "--min-moves", 40, "--max-moves", 45)
+        move_counts, _ = self.check_pack(process.stdout)
+        self.assertGreaterEqual(move_counts[-1], 43)
+        self.assertEqual(process.stderr, "")
+        request = ("generate", "--board-size", 4, "--cars", 2, "--trucks", 0, "--count", 2)
+        process = self.run_neroli(*request, "--min-moves", 1, "--max-moves", 99)
+        self.assertRegex(process.stderr, r"the pack ends at \d moves")
+
+    def test_cluster_serves_more_threads_than_its_memory_admits(self):
+        config = self.start_cluster("main", 1)
+        request = ("generate", "--count", 100, "--max-moves", 12)
+        process = self.run_neroli(*request, "--threads", 64, "--config", config, "--timeout", 0)
+        self.assertEqual(process.stdout, self.run_neroli(*request, "--threads", 2).stdout)
+
+    def test_cluster_without_memory_for_an_attempt_is_named_as_the_cause(self):
+        config = self.start_cluster("main", 1, ("--threads", 1, "--memory", "64MiB"))
+        request = ("generate", "--config", config, "--max-seconds", 10)
+        self.assertIn("raise its --memory", self.run_neroli(*request, expected_status=3).stderr)
+
+    def test_cluster_prints_the_same_pack_beside_two_paused_nodes(self):
+        config = self.start_cluster("main", 5)
+        for node_id in (0, 1):
+            process_id = int((self.directory / f"main/node-{node_id}.pid").read_text())
+            os.kill(process_id, signal.SIGSTOP)
+            self.addCleanup(os.kill, process_id, signal.SIGCONT)
+        # Waiting for the timeout of one request would exceed that limit.
+        request = ("generate", "--count", 12, "--max-moves", 12, "--max-seconds", 32)
+        process = self.run_neroli(*request, "--config", config)
+        self.assertEqual(process.stdout, self.run_neroli(*request, "--threads", 2).stdout)
+
     def test_cluster_prints_the_same_packs_although_a_node_is_killed(self):
         config = self.start_cluster("main", 3)
         box = self.write_file("box.json", json.dumps(SMALL_TRAY))

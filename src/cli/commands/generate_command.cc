@@ -27,14 +27,34 @@ using std::chrono::steady_clock;
 constexpr seconds kDefaultVariantDuration{10};
 // Without --max-seconds, a request that yields no new card for this long counts as impossible.
 constexpr seconds kCardTimeout{60};
+constexpr seconds kMinOutageDuration{3};
 constexpr std::size_t kDefaultCardCount = 10;
 constexpr std::uint64_t kDefaultMaxMoves = 30;
 
 using Generator = std::function<Cards(const GeneratorOptions&)>;
 
+struct GeneratedPack {
+  Cards cards;
+  std::optional<std::string> outage;  // The cluster's failure, if that has ended the generator.
+};
+
 // Runs `generate` with a progress line, for `duration`, or else until kCardTimeout expires.
-Cards run_generator(GeneratorOptions settings, std::optional<seconds> duration,
-                    const Generator& generate) {
+GeneratedPack run_generator(const Options& options, GeneratorOptions settings,
+                            std::optional<seconds> duration, const Generator& generate) {
+  std::optional<ClusterAttemptRunner> cluster;
+  const seconds retry_timeout(static_cast<std::int64_t>(options.retry_timeout_seconds));
+  if (!options.config_file.empty()) {
+    client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
+    access.retry_timeout = retry_timeout;
+    settings.thread_count =
+        cluster.emplace(std::move(access), settings.thread_count).get_thread_count();
+    settings.run_attempt = std::bind_front(&ClusterAttemptRunner::run_attempt, &*cluster);
+  }
+  if (settings.thread_count == 0) settings.thread_count = detect_machine_limits().core_count;
+  const auto find_outage = [&](seconds min_duration) {
+    return cluster ? cluster->find_outage(min_duration) : std::nullopt;
+  };
+
   const steady_clock::time_point start_time = steady_clock::now();
   std::atomic<steady_clock::time_point> deadline = start_time + duration.value_or(kCardTimeout);
   std::atomic<std::size_t> found_count = 0;
@@ -52,13 +72,17 @@ Cards run_generator(GeneratorOptions settings, std::optional<seconds> duration,
   auto puzzles = std::async(std::launch::async, generate, std::cref(settings));
   while (puzzles.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
     const steady_clock::time_point now = steady_clock::now();
+    // Other packs can fill the nodes' queues, and searches their memory.
+    if (find_outage(std::max(kCardTimeout, retry_timeout))) stop_source.request_stop();
+    // An outage does not show that the request is impossible.
+    if (find_outage(kMinOutageDuration)) settings.on_progress();
     if (now >= deadline.load()) stop_source.request_stop();
     show_progress(fmt::format("{:.1f} s  {} of {} puzzles, up to {} moves",
                               std::chrono::duration<double>(now - start_time).count(),
                               found_count.load(), settings.puzzle_count, max_moves.load()));
   }
   clear_progress();
-  return puzzles.get();
+  return {puzzles.get(), find_outage(kMinOutageDuration)};
 }
 
 // Returns the components of the puzzles of `paths`, without those that no card can have.
@@ -88,10 +112,27 @@ std::set<std::uint64_t> hash_excluded_puzzles(const std::vector<std::string>& pa
   return component_ids;
 }
 
-// Prints an error unless `cards` are as many as `settings` request.
-ExitStatus check_card_count(const Cards& cards, const GeneratorOptions& settings,
+// Prints a warning if the hardest of `cards` is clearly below an explicit --max-moves.
+void check_max_moves(const Cards& cards, const GeneratorOptions& settings) {
+  if (!settings.requires_max_moves || cards.empty() ||
+      cards.back().optimal_moves + get_move_tolerance(settings) >= settings.max_moves) {
+    return;
+  }
+  print_warning(
+      fmt::format("the pack ends at {} moves, because no harder card up to --max-moves "
+                  "{} was found; request such cards with --moves and --max-seconds",
+                  cards.back().optimal_moves, settings.max_moves));
+}
+
+// Prints an error unless `pack` has as many cards as `settings` request.
+ExitStatus check_card_count(const GeneratedPack& pack, const GeneratorOptions& settings,
                             std::string_view noun, std::string_view advice) {
+  const Cards& cards = pack.cards;
   if (cards.size() == settings.puzzle_count) return ExitStatus::kSuccess;
+  if (pack.outage) {
+    throw client::UnavailableError(fmt::format("found only {} of {} {}: {}", cards.size(),
+                                               settings.puzzle_count, noun, *pack.outage));
+  }
   std::string request;
   if (!settings.move_counts.empty()) {
     const std::multiset<std::uint64_t> missing_counts = list_missing_move_counts(cards, settings);
@@ -120,12 +161,12 @@ void print_definitions(const ParsedPuzzle& design, const Cards& cards, std::stri
 
 ExitStatus print_variants(const Options& options, const GeneratorOptions& settings) {
   const ParsedPuzzle design = read_single_puzzle(options.path, options.read_options);
-  const Cards variants =
-      run_generator(settings, options.generate.duration.value_or(kDefaultVariantDuration),
+  const GeneratedPack variants =
+      run_generator(options, settings, options.generate.duration.value_or(kDefaultVariantDuration),
                     std::bind_front(generate_variants, design.puzzle));
-  print_definitions(design, variants, "variant");
+  print_definitions(design, variants.cards, "variant");
   // A design can have few longer variants, so the default count is only a maximum.
-  if (options.generate.puzzle_count == 0 && !variants.empty()) return ExitStatus::kSuccess;
+  if (options.generate.puzzle_count == 0 && !variants.cards.empty()) return ExitStatus::kSuccess;
   return check_card_count(variants, settings, "longer variants",
                           "lower --count, or use --pieces for a graded pack");
 }
@@ -133,10 +174,11 @@ ExitStatus print_variants(const Options& options, const GeneratorOptions& settin
 ExitStatus print_tray_cards(const Options& options, const GeneratorOptions& settings) {
   const ParsedPuzzle design =
       read_single_puzzle(options.generate.pieces_path, options.read_options);
-  const Cards cards = run_generator(settings, options.generate.duration,
-                                    std::bind_front(generate_tray_cards, design.puzzle));
-  print_definitions(design, cards, "card");
-  return check_card_count(cards, settings, "cards",
+  const GeneratedPack pack = run_generator(options, settings, options.generate.duration,
+                                           std::bind_front(generate_tray_cards, design.puzzle));
+  print_definitions(design, pack.cards, "card");
+  check_max_moves(pack.cards, settings);
+  return check_card_count(pack, settings, "cards",
                           "ask for fewer cards or moves, or give the design more kinds of pieces");
 }
 
@@ -150,8 +192,9 @@ ExitStatus print_lots(const Options& options, GeneratorOptions settings) {
   if (options.generate.max_moves == 0)
     settings.max_moves = std::max(settings.min_moves, kDefaultMaxMoves);
   if (options.generate.min_moves == 0) settings.min_moves = (settings.max_moves + 2) / 3;
-  const Cards lots = run_generator(settings, options.generate.duration,
-                                   std::bind_front(generate_parking_lots, rules));
+  const GeneratedPack pack = run_generator(options, settings, options.generate.duration,
+                                           std::bind_front(generate_parking_lots, rules));
+  const Cards& lots = pack.cards;
   if (!lots.empty()) fmt::print("name,moves,board\n");
   for (std::size_t index = 0; index < lots.size(); ++index) {
     const Puzzle& lot = lots[index].puzzle;
@@ -162,7 +205,8 @@ ExitStatus print_lots(const Options& options, GeneratorOptions settings) {
       std::ranges::replace(board, '#', 'x');
     fmt::print("Card {},{},{}\n", index + 1, lots[index].optimal_moves, board);
   }
-  return check_card_count(lots, settings, "lots",
+  check_max_moves(lots, settings);
+  return check_card_count(pack, settings, "lots",
                           "ask for fewer moves, or allow more walls, vehicles or cells");
 }
 
@@ -182,18 +226,13 @@ GeneratorOptions create_settings(const Options& options) {
   if (settings.puzzle_count == 0) settings.puzzle_count = kDefaultCardCount;
   if (requested.min_moves != 0) settings.min_moves = requested.min_moves;
   if (requested.max_moves != 0) settings.max_moves = requested.max_moves;
+  settings.requires_max_moves = requested.max_moves != 0 && requested.move_counts.empty();
   if (settings.min_moves > settings.max_moves) {
     throw InputError(fmt::format("--min-moves {} exceeds --max-moves {}", settings.min_moves,
                                  settings.max_moves));
   }
   settings.excluded_component_ids = hash_excluded_puzzles(
       requested.excluded_paths, options.path.empty() ? kMaxCardPositions : kMaxVariantPositions);
-  if (!options.config_file.empty()) {
-    client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
-    access.retry_timeout = seconds(static_cast<std::int64_t>(options.retry_timeout_seconds));
-    run_attempts_on_cluster(access, settings);
-  }
-  if (settings.thread_count == 0) settings.thread_count = detect_machine_limits().core_count;
   return settings;
 }
 

@@ -21,6 +21,7 @@ struct GeneratorOptions {
   std::size_t puzzle_count = 1;
   std::uint64_t min_moves = 1;
   std::uint64_t max_moves = std::numeric_limits<std::uint32_t>::max();
+  bool requires_max_moves = false;  // If false, a pack can end wherever its first attempts do.
   // If not empty, it has puzzle_count elements and replaces the range. Only for packs.
   std::vector<std::uint64_t> move_counts{};
   std::set<std::uint64_t> excluded_component_ids{};
@@ -44,6 +45,11 @@ struct GeneratorOptions {
 // on timing. They throw like the validation of their first argument.
 Cards generate_parking_lots(const LotRules& rules, const GeneratorOptions& options);
 Cards generate_tray_cards(const Puzzle& design, const GeneratorOptions& options);
+
+// Returns by how many moves a card can miss its target: each card's share of the range.
+inline std::uint64_t get_move_tolerance(const GeneratorOptions& options) {
+  return 1 + ((options.max_moves - options.min_moves) / options.puzzle_count);
+}
 
 // Returns the elements of options.move_counts that have no card.
 inline std::multiset<std::uint64_t> list_missing_move_counts(const Cards& cards,

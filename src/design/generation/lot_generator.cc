@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "design/generation/attempt_round.h"
@@ -9,6 +10,7 @@ namespace {
 // A round after the first has about this many attempts, of which it skips the needless ones. That
 // occupies a cluster even if only one card is missing.
 constexpr std::size_t kAttemptsPerRound = 4096;
+constexpr std::size_t kAttemptsPerReplacement = 8;
 
 // Returns the move count that each card aims at, the slowest first.
 std::vector<std::uint64_t> list_targets(const GeneratorOptions& options) {
@@ -20,6 +22,45 @@ std::vector<std::uint64_t> list_targets(const GeneratorOptions& options) {
   }
   std::ranges::sort(targets, std::greater());
   return targets;
+}
+
+// Replaces each of the descending `lots` that misses its target, if a few longer attempts reach it.
+// If they fail for the hardest target, the range is too high, and the others stay too.
+void replace_easy_lots(Cards& lots, const LotRules& rules, std::set<std::uint64_t> used_ids,
+                       std::size_t round_index, const GeneratorOptions& options) {
+  const std::vector<std::uint64_t> targets = list_targets(options);
+  const std::uint64_t margin = get_move_tolerance(options) / 2;
+  const auto replace_lots = [&](std::span<const std::size_t> indices) {
+    const AttemptRound round{.search_count = indices.size(),
+                             .attempts_per_search = kAttemptsPerReplacement,
+                             .create_attempt =
+                                 [&](std::size_t search_index, std::mt19937_64& random) {
+                                   const std::uint64_t target = targets[indices[search_index]];
+                                   return LotAttempt{rules, random(), target - margin, target};
+                                 },
+                             .is_successful =
+                                 [&](const Cards& cards) {
+                                   options.on_progress();
+                                   return !cards.empty() &&
+                                          !used_ids.contains(cards[0].component_id);
+                                 },
+                             .round_index = round_index++};
+    std::vector<Cards> results = run_attempt_round(round, options);
+    bool has_replaced = false;
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (results[index].empty() || !used_ids.insert(results[index][0].component_id).second)
+        continue;
+      lots[indices[index]] = std::move(results[index][0]);
+      has_replaced = true;
+    }
+    return has_replaced;
+  };
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < lots.size(); ++index) {
+    if (lots[index].optimal_moves + margin < targets[index]) indices.push_back(index);
+  }
+  if (!indices.empty() && replace_lots(std::span(indices).first(1)))
+    replace_lots(std::span(indices).subspan(1));
 }
 
 }  // namespace
@@ -62,6 +103,10 @@ Cards generate_parking_lots(const LotRules& rules, const GeneratorOptions& optio
       }
     }
     targets = std::move(missing_targets);
+  }
+  if (options.requires_max_moves && targets.empty()) {
+    std::ranges::stable_sort(lots, std::greater(), &GeneratedPuzzle::optimal_moves);
+    replace_easy_lots(lots, rules, std::move(used_ids), round.round_index, options);
   }
   std::ranges::stable_sort(lots, {}, &GeneratedPuzzle::optimal_moves);
   return lots;
