@@ -1009,14 +1009,15 @@ components:
         lower_bound:
           type: integer
           format: int64
-          description: On a started job without a proven solution. No solution has fewer moves, and there may be none.
+          description: On a started job without a proven solution, unless it has no goal or its parity excludes the goal. No solution has fewer moves, and there may be none.
         best_known_solution:
           type: object
-          description: On a job without a proven solution, if one is known. It replays, but need not be optimal.
+          description: On a job without a proven solution, if one is known. It replays.
           additionalProperties: false
-          required: [move_count, solution]
+          required: [move_count, is_optimal, solution]
           properties:
             move_count: {type: integer, format: int64}
+            is_optimal: {type: boolean, description: True if `lower_bound` has reached it. It need not be the canonical solution.}
             solution: {type: array, items: {$ref: "#/components/schemas/Move"}}
         analyze: {type: boolean, description: Present if it was requested.}
         analysis:

@@ -15,6 +15,7 @@
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
+#include "puzzle/goal_parity.h"
 #include "puzzle/position.h"
 #include "puzzle/result_json.h"
 #include "puzzle/solution.h"
@@ -115,12 +116,15 @@ void add_start_grid(const Puzzle& puzzle, Json& object) {
       "{}\n", fmt::join(format_position_rows(puzzle, get_start_position(puzzle)), "\n"));
 }
 
-void add_solution_bounds(const SearchProgress& progress, Json& object) {
+void add_solution_bounds(const Puzzle& puzzle, const SearchProgress& progress, Json& object) {
+  if (puzzle.goals.empty() || is_goal_excluded_by_parity(puzzle)) return;
   if (progress.lower_bound) object["lower_bound"] = *progress.lower_bound;
   if (!progress.best_known_solution) return;
   Json moves = Json::array();
   for (const Move& move : *progress.best_known_solution) moves.push_back(encode_move(move));
-  object["best_known_solution"] = {{"move_count", progress.best_known_solution->size()},
+  const std::size_t move_count = progress.best_known_solution->size();
+  object["best_known_solution"] = {{"move_count", move_count},
+                                   {"is_optimal", progress.lower_bound == move_count},
                                    {"solution", std::move(moves)}};
 }
 
@@ -201,7 +205,7 @@ Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
                                  {"solution", Json::array()}};
     add_solution_fields(puzzle, *job.proven_solution, object);
   } else if (job.progress && !job.outcome) {
-    add_solution_bounds(*job.progress, object);
+    add_solution_bounds(puzzle, *job.progress, object);
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {

@@ -21,6 +21,7 @@ constexpr std::size_t kJobIdWidth = 64;
 constexpr std::size_t kStartBoardWidth = 41;  // Of a 6x6 lot.
 constexpr std::string_view kStartBoardPointer = "/start";
 constexpr std::string_view kHardestBoardPointer = "/hardest_start/start";
+constexpr std::string_view kOptimalMovesPointer = "/result/optimal_moves";
 constexpr std::string_view kComponentIdPointer = "/analysis/component_id";
 
 struct CsvColumn {
@@ -34,7 +35,7 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"source", "/source"},
     {"state", "/state"},
     {"solvable", "/result/solvable"},
-    {"optimal_moves", "/result/optimal_moves"},
+    {"optimal_moves", kOptimalMovesPointer},
     {"reachable_positions", "/result/reachable_positions"},
     {"goal_positions", "/result/goal_positions"},
     {"hardest_start_moves", "/hardest_start/optimal_moves"},
@@ -48,7 +49,7 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"hardest_start", kHardestBoardPointer},
     {"component_id", kComponentIdPointer},
     {"removable_pieces", "/analysis/removable_pieces"},
-    {"duplicate_of", ""},  // No field of the job.
+    {"duplicate_of", ""},  // No field of the API's job.
     {"submitted_at", "/submitted_at"},
     {"start", kStartBoardPointer},
     {"optimal_solution_count", "/analysis/optimal_solution_count"},
@@ -59,6 +60,8 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
 std::string get_cell(const Json& job, std::string_view json_pointer) {
   const Json::json_pointer pointer{std::string(json_pointer)};
+  if (json_pointer == kOptimalMovesPointer && has_optimal_best_known_solution(job))
+    return job.at("lower_bound").dump();
   if (!job.contains(pointer)) return "";
   const Json& value = job.at(pointer);
   if (value.is_array()) {
@@ -97,8 +100,10 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   add_note("tag: ", "/tag");
   if (job.value("submitted_by", kMainTokenName) != kMainTokenName) add_note("by ", "/submitted_by");
   add_note("proven optimal moves: ", "/proven_solution/optimal_moves");
-  add_note("lower bound: ", "/lower_bound");
-  add_note("best known, unproven: ", "/best_known_solution/move_count");
+  if (!has_optimal_best_known_solution(job)) {
+    add_note("lower bound: ", "/lower_bound");
+    add_note("best known, unproven: ", "/best_known_solution/move_count");
+  }
   add_note("at depth ", "/progress/depth");
   add_note("", "/waiting_reason");
   add_note("", "/result_warning");
@@ -150,7 +155,7 @@ std::string JobTable::format_header() const {
 
 std::string JobTable::format_row(const Json& job) {
   if (format == OutputFormat::kJson) return format_json_line(job);
-  const std::string original_name = register_component(first_names, job);
+  const std::string original_name = job.value("duplicate_of", register_component(first_names, job));
   if (format == OutputFormat::kCsv) {
     return format_csv_row([&](const CsvColumn& column) {
       return escape_for_csv(column.json_pointer.empty() ? original_name
@@ -163,10 +168,14 @@ std::string JobTable::format_row(const Json& job) {
   };
   return format_text_row(
       *this, {get_cell(job, "/id"), get_cell(job, "/name"), get_cell(job, "/state"),
-              get_cell(job, "/result/optimal_moves"), format_result_count("reachable_positions"),
+              get_cell(job, kOptimalMovesPointer), format_result_count("reachable_positions"),
               format_result_count("goal_positions"), get_cell(job, "/metric"),
               get_cell(job, "/submitted_at"), get_cell(job, kStartBoardPointer),
               format_notes(job, original_name)});
+}
+
+bool has_optimal_best_known_solution(const Json& job) {
+  return job.value("/best_known_solution/is_optimal"_json_pointer, false);
 }
 
 std::string format_json_line(const Json& value) {

@@ -26,6 +26,9 @@ struct JobTable {
   [[nodiscard]] std::string format_row(const client::Json& job);
 };
 
+// Returns true if the lower_bound of `job` has reached its best_known_solution.
+bool has_optimal_best_known_solution(const client::Json& job);
+
 // Returns `value` on one line, in ASCII.
 std::string format_json_line(const client::Json& value);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/count.h"
+#include "cli/job_table.h"
 #include "cli/terminal.h"
 #include "puzzle/definition.h"
 #include "puzzle/position.h"
@@ -184,9 +185,12 @@ std::string format_progress(const Json& progress) {
 
 std::string format_solution_bounds(const Json& job) {
   std::string text;
-  if (const std::uint64_t lower_bound = job.value("lower_bound", std::uint64_t{0}); lower_bound > 0)
+  const std::uint64_t lower_bound = job.value("lower_bound", std::uint64_t{0});
+  const bool is_optimal = has_optimal_best_known_solution(job);
+  if (lower_bound > 0 && !is_optimal) {
     text += format_field("Lower bound",
                          fmt::format("no solution has fewer than {} moves", lower_bound));
+  }
   if (!job.contains("best_known_solution")) return text;
   std::vector<std::string> moves;
   for (const Json& move : job.at("best_known_solution").at("solution")) {
@@ -194,6 +198,10 @@ std::string format_solution_bounds(const Json& job) {
     labels.insert(labels.begin(), move.at("piece"));
     moves.push_back(
         fmt::format("{}:{}", fmt::join(labels, "+"), move.at("path").get<std::string>()));
+  }
+  if (is_optimal) {
+    return format_field("Optimal moves", fmt::format("{}, proven", lower_bound)) +
+           "\nOne optimal solution (piece, steps)\n" + format_wrapped_words(moves);
   }
   return text +
          format_field("Best known solution",
@@ -308,11 +316,15 @@ std::string describe_job_state(const Json& job) {
   if (job.contains("progress")) details.push_back(format_progress(job.at("progress")));
   if (const auto pointer = "/progress/capacity_warning"_json_pointer; job.contains(pointer))
     details.push_back(job.at(pointer));
-  if (job.contains("best_known_solution")) {
+  if (has_optimal_best_known_solution(job)) {
+    details.push_back(
+        fmt::format("the optimum of {} moves is proven", job.value("lower_bound", 0)));
+  } else if (job.contains("best_known_solution")) {
     details.push_back(fmt::format("the optimum is {} to {} moves", job.value("lower_bound", 0),
                                   job.at("best_known_solution").at("move_count").get<int>()));
   } else if (job.value("lower_bound", 0) > 0) {
-    details.push_back(fmt::format("at least {} moves", job.value("lower_bound", 0)));
+    details.push_back(
+        fmt::format("no solution has fewer than {} moves", job.value("lower_bound", 0)));
   }
   return details.empty() ? state : fmt::format("{}: {}", state, fmt::join(details, "; "));
 }

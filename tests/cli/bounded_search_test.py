@@ -1,5 +1,6 @@
 """--method, lower_bound and best_known_solution."""
 
+import csv
 import json
 
 from support import HUARONG_DAO, WORKLOADS, CommandTest, read_expected, run_tests, wait_until
@@ -73,6 +74,34 @@ class BoundedSearchTest(CommandTest):
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
         self.run_neroli("import", "backup")
         self.assertEqual(self.get_job(job_id), job)
+
+    def test_job_whose_bounds_have_met_shows_its_optimum(self):
+        # Each piece takes seven steps in its own row, so the optimal solutions pass 8^12 positions.
+        labels = "ABCDEFGHIJKL"
+        start = [label + "." * 7 for label in labels]
+        puzzle = {"metric": "step", "distinct": True, "start": start}
+        path = self.write_puzzle(puzzle | {"goal": [row[::-1] for row in start]})
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("cluster", 1))
+        job_id = self.run_json("submit", path, "--solution-only", "--method", "bounded")[0]["id"]
+        wait_until(
+            lambda: self.get_job(job_id).get("best_known_solution", {}).get("is_optimal"),
+            "its bounds have met",
+        )
+        self.run_json("cancel", job_id)
+        text = self.run_neroli("status", job_id, expected_status=1).stdout
+        self.assertRegex(text, r"Optimal moves\W+84, proven")
+        self.assertNotIn("not proven", text)
+        (row,) = csv.DictReader(self.run_neroli("jobs", "--csv").stdout.splitlines())
+        self.assertEqual(row["optimal_moves"], "84")
+
+    def test_puzzle_that_cannot_have_a_solution_shows_no_bound(self):
+        wrong_parity = FIFTEEN_PUZZLE | {"start": ["BACD", *FIFTEEN_GOAL[1:]]}
+        no_goal = {"metric": "step", "distinct": True, "start": FIFTEEN_GOAL}
+        for puzzle in (wrong_parity, no_goal):
+            path = self.write_puzzle(puzzle)
+            [job] = self.run_json("solve", path, "--max-positions", "1e6", expected_status=1)
+            self.assertGreater(job["progress"]["depth"], 0)
+            self.assertNotIn("lower_bound", job)
 
     def test_lot_that_fails_before_its_first_count_keeps_its_progress(self):
         path = WORKLOADS / "parking-slide-2g.toml"

@@ -27,6 +27,7 @@ export const getProvenSolution = (job) => job.result ?? job.proven_solution;
 export function formatOptimalMoves(job, formatMoves = formatCount) {
   if (job.result && !job.result.solvable)
     return job.result.solvable === null ? "no goal" : "unsolvable";
+  if (job.best_known_solution?.is_optimal) return formatMoves(job.best_known_solution.move_count);
   return formatOptional(getProvenSolution(job)?.optimal_moves, formatMoves);
 }
 
@@ -62,14 +63,15 @@ const formatTimeLeft = (seconds) => (seconds > 0 ? formatDuration(Math.ceil(seco
 
 export function listResultFigures(job) {
   const { result, hardest_start: hardestStart } = job;
-  const lowerBound = job.proven_solution ? 0 : job.lower_bound;
+  const isProven = job.proven_solution || job.best_known_solution?.is_optimal;
+  const lowerBound = isProven ? 0 : job.lower_bound;
   return [
     ["Optimal moves", formatOptimalMoves(job)],
     ["Lower bound", lowerBound ? `at least ${formatMoveCount(lowerBound)}` : undefined],
     [
       "Best known solution",
       formatOptional(
-        job.best_known_solution?.move_count,
+        isProven ? undefined : job.best_known_solution?.move_count,
         (count) => `${formatMoveCount(count)}, not proven shortest`,
       ),
     ],

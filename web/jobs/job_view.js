@@ -130,11 +130,12 @@ function describeReplay(job) {
     const solution = getProvenSolution(job)?.solution ?? [];
     return { solution, captions: job.card_notation, heading: "Optimal solution" };
   }
-  const { solution } = job.best_known_solution;
+  const { solution, is_optimal: isOptimal } = job.best_known_solution;
   const captions = solution.map(
     ({ piece, with: others = [], path }) => `${[piece, ...others].join("+")}:${path}`,
   );
-  return { solution, captions, heading: "Best known solution, not proven shortest" };
+  const heading = isOptimal ? "Optimal solution" : "Best known solution, not proven shortest";
+  return { solution, captions, heading };
 }
 
 function resetView(jobId) {
