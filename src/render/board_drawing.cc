@@ -110,14 +110,18 @@ Point find_front_center(const std::vector<CellOffset>& shape, Point anchor_cente
   return shift_point(anchor_center, sum, kCellSize / cell_count);
 }
 
-// A goal accepts any piece of the class, and a particular one may be unable to reach its cell.
-std::string format_class_label(const PieceClass& piece_class) {
-  constexpr std::size_t kMaxLabelCount = 3;
-  const std::vector<Piece>& pieces = piece_class.pieces;
-  std::string label = pieces.front().label;
-  if (pieces.size() > kMaxLabelCount) return label + "/" + pieces[1].label + "/...";
-  for (const Piece& piece : std::span(pieces).subspan(1)) label += "/" + piece.label;
-  return label;
+// Returns the labels of `pieces` as about a square of text. Beyond 12, the rest is "...".
+std::vector<std::string> wrap_labels(std::span<const Piece> pieces) {
+  constexpr std::size_t kMaxLabelCount = 12;
+  const std::size_t label_count = std::min(pieces.size(), kMaxLabelCount);
+  const std::size_t line_count = label_count > 6 ? 3 : 1 + (label_count > 2 ? 1 : 0);
+  std::vector<std::string> lines(line_count);
+  for (std::size_t index = 0; index < label_count; ++index) {
+    std::string& line = lines[index * line_count / label_count];
+    const bool is_elided = index + 1 == label_count && pieces.size() > label_count;
+    line += (line.empty() ? "" : "/") + (is_elided ? "..." : pieces[index].label);
+  }
+  return lines;
 }
 
 }  // namespace
@@ -133,7 +137,7 @@ BoardDrawing::BoardDrawing(Canvas& canvas, const Puzzle& puzzle, PieceColors pie
 void BoardDrawing::draw_position(const PieceAnchors& anchors) const {
   draw_terrain();
   for (std::size_t index = 0; index < pieces_.size(); ++index) {
-    draw_piece(pieces_[index].class_index, pieces_[index].piece->label, anchors[index]);
+    draw_piece(pieces_[index].class_index, {pieces_[index].piece, 1}, anchors[index]);
   }
   draw_thin_walls();
 }
@@ -181,7 +185,8 @@ void BoardDrawing::draw_goal(const Goal& goal) const {
   for (const auto& [class_index, anchors] : goal.placements) {
     if (anchors.empty()) continue;
     const PieceClass& piece_class = puzzle_.classes[class_index];
-    draw_piece(class_index, format_class_label(piece_class), anchors.front());
+    // A goal accepts any piece of the class, and a particular one may be unable to reach its cell.
+    draw_piece(class_index, piece_class.pieces, anchors.front());
     for (const CellIndex anchor : std::span(anchors).subspan(1)) {
       draw_destination(piece_class, anchor);
     }
@@ -204,8 +209,7 @@ void BoardDrawing::draw_allowed_cells(std::size_t class_index) const {
       closed_cells.push_back(cell);
     }
   }
-  canvas_.draw_path(squares,
-                    {.fill = get_piece_color(class_index, format_class_label(piece_class))});
+  canvas_.draw_path(squares, {.fill = get_piece_color(class_index, piece_class.pieces[0].label)});
   draw_crosses(closed_cells);
   draw_thin_walls();
 }
@@ -219,7 +223,7 @@ void BoardDrawing::draw_stops(std::size_t class_index) const {
     if (piece_class.is_stop[cell]) dots.push_back(trace_span(center, center, 1));
   }
   canvas_.draw_path(dots, {.fill = kTextColor, .stroke = kTextColor, .stroke_width = 20});
-  const Color color = get_piece_color(class_index, format_class_label(piece_class));
+  const Color color = get_piece_color(class_index, piece_class.pieces[0].label);
   canvas_.draw_path(dots, {.fill = color, .stroke = color, .stroke_width = 16});
   draw_thin_walls();
 }
@@ -296,7 +300,7 @@ void BoardDrawing::draw_exit(const BoardExit& exit) const {
       {.fill = kGoalColor});
 }
 
-void BoardDrawing::draw_piece(std::size_t class_index, const std::string& label,
+void BoardDrawing::draw_piece(std::size_t class_index, std::span<const Piece> pieces,
                               CellIndex anchor) const {
   const PieceClass& piece_class = puzzle_.classes[class_index];
   const ShapeExtent extent = measure_shape_extent(piece_class.shape);
@@ -308,14 +312,20 @@ void BoardDrawing::draw_piece(std::size_t class_index, const std::string& label,
                          first, shift_point(first, diagonal, kCellSize), kPieceRadius)}
                    : trace_blocks(piece_class.shape, first);
   // The outline is the same shape with a wider stroke, under the body.
-  const Color color = get_piece_color(class_index, label);
+  const Color color = get_piece_color(class_index, pieces[0].label);
   canvas_.draw_path(body, {.fill = color, .stroke = kMutedTextColor, .stroke_width = 10});
   canvas_.draw_path(body, {.fill = color, .stroke = color, .stroke_width = 8});
 
   canvas_.draw_path(trace_axis_marks(puzzle_.kind, piece_class, first), {.fill = kTextColor});
-  const double size = std::min(20.0, 36 / static_cast<double>(label.size()));
-  canvas_.draw_text({first.x, first.y + 0.35 * size}, label,
-                    {.size = size, .anchor = TextAnchor::kMiddle});
+  const std::vector<std::string> lines = wrap_labels(pieces);
+  const auto line_count = static_cast<double>(lines.size());
+  const auto length = static_cast<double>(std::ranges::max(lines, {}, &std::string::size).size());
+  const double size = std::min({20.0, (pieces.size() > 1 ? 48 : 36) / length, 28 / line_count});
+  double baseline = first.y + (0.85 - line_count / 2) * size;
+  for (const std::string& line : lines) {
+    canvas_.draw_text({first.x, baseline}, line, {.size = size, .anchor = TextAnchor::kMiddle});
+    baseline += size;
+  }
 }
 
 void BoardDrawing::draw_destination(const PieceClass& piece_class, CellIndex anchor) const {

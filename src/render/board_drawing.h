@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "puzzle/position.h"
@@ -46,7 +47,8 @@ class BoardDrawing {
   void draw_terrain() const;
   void draw_thin_walls() const;
   void draw_exit(const BoardExit& exit) const;
-  void draw_piece(std::size_t class_index, const std::string& label, CellIndex anchor) const;
+  // Draws one piece with the labels of all `pieces`, and the color of the first.
+  void draw_piece(std::size_t class_index, std::span<const Piece> pieces, CellIndex anchor) const;
   void draw_destination(const PieceClass& piece_class, CellIndex anchor) const;
 
   Canvas& canvas_;

@@ -16,6 +16,8 @@ constexpr std::array<Color, 8> kShapeColors = {0xd4bea2, 0x9cc3e4, 0xf0cd78, 0xa
 // No piece in a carrier's pocket may look like a part of it.
 constexpr std::array<Color, 4> kCarrierColors = {0xe9a9cf, 0x7fa3b8, 0xb3a55c, 0x9a8fe0};
 
+}  // namespace
+
 std::set<std::size_t> collect_named_classes(const Puzzle& puzzle) {
   std::set<std::size_t> named_classes;
   for (const Goal& goal : puzzle.goals) {
@@ -25,8 +27,6 @@ std::set<std::size_t> collect_named_classes(const Puzzle& puzzle) {
   }
   return named_classes;
 }
-
-}  // namespace
 
 ShapeExtent measure_shape_extent(const std::vector<CellOffset>& shape) {
   const auto [left, right] = std::ranges::minmax(shape, {}, &CellOffset::column);

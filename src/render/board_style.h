@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct ShapeExtent {
 
 // By label. A piece without an entry has the color of its class.
 using PieceColors = std::map<std::string, Color>;
+
+// Returns the indices of the classes that the goals name.
+[[nodiscard]] std::set<std::size_t> collect_named_classes(const Puzzle& puzzle);
 
 // Returns the index of the only class that the goals name, if there is exactly one.
 [[nodiscard]] std::optional<std::size_t> find_target_class(const Puzzle& puzzle);

@@ -70,6 +70,11 @@ std::vector<PieceColors> choose_piece_colors(std::span<const Puzzle* const> puzz
           color_indices.try_emplace({shape, name}, color_indices.size()).first->second;
       colors[label] = kPieceColors.at(index % kPieceColors.size());
     }
+    for (const std::size_t class_index : collect_named_classes(*puzzle)) {
+      const std::vector<Piece>& pieces = puzzle->classes[class_index].pieces;
+      if (!colors.contains(pieces[0].label)) continue;
+      for (const Piece& piece : pieces) colors[piece.label] = colors.at(pieces[0].label);
+    }
   }
   return pack_colors;
 }

@@ -42,5 +42,17 @@ TEST(PieceColorsTest, PositionalLabelsNeedNoFurtherPieces) {
   EXPECT_EQ(colors[0].at("B"), colors[1].at("H"));
 }
 
+TEST(PieceColorsTest, PiecesThatAGoalAcceptsForEachOtherShareOneColor) {
+  const auto colors = color_two_puzzles(
+      "start = ['ace', 'bdf', '...']\ngoal = ['...', 'ab.', 'cd.']\n"
+      "interchangeable = [['a', 'b'], ['c', 'd'], ['e', 'f']]",
+      "start = ['a.']");
+  EXPECT_EQ(colors[0].at("a"), colors[0].at("b"));
+  EXPECT_EQ(colors[0].at("c"), colors[0].at("d"));
+  EXPECT_EQ(
+      std::set({colors[0].at("a"), colors[0].at("c"), colors[0].at("e"), colors[0].at("f")}).size(),
+      4);
+}
+
 }  // namespace
 }  // namespace neroli
