@@ -81,7 +81,7 @@ JobDeletion::JobDeletion(RecordContext context, Replicator& replicator, const Jo
     replica.merge_records(decode_erasure_request(payload), [this, &replica, reply](bool is_synced) {
       replica.find_corrupt_files([this, &replica, reply, is_synced](bool has_corrupt_files) {
         if (has_corrupt_files)
-          spdlog::warn("no deletion is confirmed while the data directory has *.corrupt files");
+          spdlog::warn("no deletion is confirmed while the data directory has *.corrupt* files");
         wire::ErasureReply message;
         message.set_has_succeeded(is_synced);
         message.set_is_ready(replica.is_ready());

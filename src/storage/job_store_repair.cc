@@ -194,7 +194,8 @@ std::filesystem::path finish_job_store_salvage(const std::filesystem::path& path
 bool has_corrupt_job_store(const std::filesystem::path& path) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   return std::ranges::any_of(list_directory_names(directory), [&](const std::string& name) {
-    return name.starts_with(path.filename().string()) && name.ends_with(kCorruptSuffix);
+    return name.starts_with(path.filename().string()) &&
+           name.find(kCorruptSuffix) != std::string::npos;
   });
 }
 

@@ -43,7 +43,7 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
 // set aside.
 std::filesystem::path finish_job_store_salvage(const std::filesystem::path& path);
 
-// Returns true if a store that was set aside is in the directory of `path`.
+// Returns true if a store or a log that was set aside is in the directory of `path`.
 bool has_corrupt_job_store(const std::filesystem::path& path);
 
 }  // namespace neroli

@@ -266,7 +266,11 @@ class SqliteRecordStore final : public RecordStore {
     open_database();
   }
 
-  bool has_corrupt_files() override { return has_corrupt_job_store(path_); }
+  bool has_corrupt_files() override {
+    std::vector<std::filesystem::path> paths = {path_};
+    resolve_database_path(configured_path_, &paths);
+    return std::ranges::any_of(paths, has_corrupt_job_store);
+  }
 
  private:
   [[nodiscard]] bool has_unlinked_database() const {

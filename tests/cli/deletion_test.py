@@ -157,6 +157,8 @@ class DeletionTest(CommandTest):
         self.run_cluster("up", *NODE_RESOURCES)
         process = self.run_neroli("delete", job["id"], expected_status=1)
         self.assertIn("not confirmed by node 1,", process.stderr)
+        (store_path.parent / "jobs.db.corrupt").rename(store_path.parent / "jobs.db.corrupt-wal")
+        self.run_neroli("delete", job["id"], expected_status=1)
         for corrupt_path in store_path.parent.glob("*.corrupt*"):
             corrupt_path.unlink()
         self.run_neroli("delete", job["id"])
