@@ -93,5 +93,9 @@ In the 11 files, the deleted cell was the empty tile between separators. The exa
 | Over half a row of any cells keeps a line | 60 files newly refused, such as `HRD classic` and `my first lot`; 7 to 17 with the final rule. |
 | Rule 2 in each attempt to split a pack | `check` of 5,000 grids with a title and a note took 3.3 s instead of 1.2 s. Once per grid, it takes 2.4 s. |
 
-A row that both lacks a cell and has a comment is still dropped in about one such file of twenty: `IJK note` has the form of the title `HRD classic`. So is a row of only labels that spells a word,
+A row that both lacks a cell and has a comment was still dropped in about one such file of twenty. `IJK note` is now refused, because its labels ascend and continue those of the rows.
+`WYZ note` is still dropped: it has the form of the title `HRD classic`. So is a row of only labels that spells a word,
 continues no piece, has letters outside the sequence of the others, and has a comment without a marker.
+
+`LOOP` above `LAAP` stays a row, and no rule can change that: the file has the bytes of a valid tray with three dominoes. Refusing each row that spells syllables
+would also refuse `BAAC`, the first row of the classic Huarong Dao.

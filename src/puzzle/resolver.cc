@@ -377,7 +377,9 @@ class Resolver {
     for (const std::string& text : definition_.goals) {
       CellGrid grid =
           parse_board_grid(format_goal_key(puzzle_.goals.size(), definition_.goals.size()), text);
-      if (is_zero_empty_) replace_cells(grid, "0", has_cell(grid, ".") ? "_" : ".");
+      // A printed position, such as the hardest start, has "." where its design had "0".
+      if (is_zero_empty_ || (!has_cell(start_, "0") && !has_cell(start_, "O")))
+        replace_cells(grid, "0", has_cell(grid, ".") ? "_" : ".");
       Goal& goal = puzzle_.goals.emplace_back();
       for (const auto& [label, cells] : collect_labeled_cells(grid, ".#-_")) {
         goal.placements.push_back(read_placement(grid, label, cells));

@@ -61,6 +61,12 @@ TEST(ResolverTest, ReadsOtherSymbolsAsEmptyOnlyWhereNothingElseIs) {
   }
 }
 
+TEST(ResolverTest, ReadsAZeroInAGoalAsEmptyBesideAStartWithDots) {
+  EXPECT_EQ(resolve_definition({.start = "12.", .goals = {"012"}}),
+            resolve_definition({.start = "120", .goals = {"012"}}));
+  EXPECT_THROW(resolve_definition({.start = "AO.", .goals = {".A0"}}), PuzzleError) << "a typo";
+}
+
 TEST(ResolverTest, ReadsAnEmptyZeroInAGoalByWhetherThatGridHasADot) {
   EXPECT_EQ(resolve_definition({.start = "120", .goals = {"010", "01."}}),
             resolve_definition({.start = "12.", .goals = {".1.", "_1."}}));

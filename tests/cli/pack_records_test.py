@@ -55,6 +55,15 @@ class StrictTest(CommandTest):
         process = self.solve_rows(rows, "--strict", expected_status=1)
         self.assertEqual(process.stderr.count("is a duplicate of pack.csv:2\n"), 2)
 
+    def test_csv_names_the_original_of_each_duplicate(self):
+        rows = [EASY_LOT, MOVED_EASY_LOT, *[UNSOLVABLE_LOT] * 1200, OTHER_LOT, EASY_LOT]
+        process = self.solve_rows(rows, "--strict", "--csv", expected_status=1)
+        table = list(csv.DictReader(io.StringIO(process.stdout)))
+        originals = {
+            index: name for index, row in enumerate(table) if (name := row["duplicate_of"])
+        }
+        self.assertEqual(originals, dict.fromkeys([1, len(rows) - 1], table[0]["name"]))
+
     def test_solution_only_finds_duplicates(self):
         options = ("--strict", "--solution-only")
         self.solve_rows([f"{EASY_LOT},2,1", OTHER_LOT], *options, expected_status=0)

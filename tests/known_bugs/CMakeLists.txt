@@ -30,11 +30,8 @@ add_known_bug(long_solution_reply deterministic "insufficient_memory" long_solut
 add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
 add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
 add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
-add_known_bug(mistyped_row_with_comment deterministic "exit_status=0" mistyped_row_with_comment.py)
 add_known_bug(expired_list_cursor deterministic "cursor has expired" expired_list_cursor.py)
-add_known_bug(hardest_start_zero deterministic "returncode=2" hardest_start_zero.py)
-add_known_bug(strict_duplicate_column deterministic "duplicate_of=''" strict_duplicate_column.py)
-add_known_bug(generate_starves timing "returncode=3" generate_starves.py)
 add_known_bug(analysis_time_after_handover timing "elapsed_seconds went"
               analysis_time_after_handover.py)
+add_known_bug(mistyped_row_with_comment deterministic "exit_status=0" mistyped_row_with_comment.py)
 add_known_bug(title_continues_pieces deterministic "has_title_row=True" title_continues_pieces.py)

@@ -9,7 +9,8 @@
 
 namespace neroli::cli {
 
-void PackChecker::check_result(const PuzzleEntry& entry, const client::Json& job) {
+void PackChecker::check_result(std::size_t input_index, const PuzzleEntry& entry,
+                               const client::Json& job) {
   if (!job.contains("result")) return;
   // The stated figures usually apply to the file's own metric and target.
   if (options_.is_strict || (!options_.read_options.metric && !options_.read_options.target))
@@ -17,11 +18,14 @@ void PackChecker::check_result(const PuzzleEntry& entry, const client::Json& job
   if (!options_.is_strict) return;
   const bool is_unsolvable = job.at("result").at("solvable") == false;
   if (is_unsolvable) report_finding(entry, "the puzzle is unsolvable");
-  if (job.contains("analysis")) return check_duplicate(entry, job);
-  if (!is_unsolvable) compare_counts(entry, job.at("result"));
+  if (job.contains("analysis")) {
+    check_duplicate(entry, job);
+  } else if (!is_unsolvable) {
+    compare_counts({input_index, entry}, job.at("result"));
+  }
 }
 
-void PackChecker::compare_counts(const PuzzleEntry& entry, const client::Json& result) {
+void PackChecker::compare_counts(const IndexedEntry& entry, const client::Json& result) {
   const auto [first, is_first] = first_entries_.try_emplace(
       std::pair(result.at("reachable_positions"), result.at("goal_positions")), entry);
   if (is_first) return;
@@ -30,12 +34,19 @@ void PackChecker::compare_counts(const PuzzleEntry& entry, const client::Json& r
   possible_duplicates_.push_back(entry);
 }
 
-void PackChecker::check_duplicate(const PuzzleEntry& entry, const client::Json& job) {
-  if (!job.contains("analysis"))
-    return report_finding(entry, "the analysis for duplicates has failed; run it with --analyze");
-  const auto [first, is_first] = first_sources_.try_emplace(
-      job.at("analysis").at("component_id").get<std::string>(), format_entry_source(entry));
-  if (!is_first) report_finding(entry, "the puzzle is a duplicate of " + first->second);
+std::optional<std::string> PackChecker::check_duplicate(const PuzzleEntry& entry,
+                                                        const client::Json& job) {
+  if (!job.contains("analysis")) {
+    report_finding(entry, "the analysis for duplicates has failed; run it with --analyze");
+    return std::nullopt;
+  }
+  const auto [original, is_first] =
+      originals_.try_emplace(job.at("analysis").at("component_id").get<std::string>(),
+                             format_entry_source(entry), entry.name);
+  if (is_first) return std::nullopt;
+  const auto& [source, name] = original->second;
+  report_finding(entry, "the puzzle is a duplicate of " + source);
+  return name;
 }
 
 void PackChecker::compare_stated_figures(const PuzzleEntry& entry, const client::Json& job) {

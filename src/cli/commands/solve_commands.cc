@@ -170,26 +170,35 @@ class PackPipeline {
 
   void print_first_chunk() {
     Chunk& chunk = chunks_.front();
-    const auto print_entry = [&](std::size_t index) {
-      printer_->print_outcome(chunk.entries[index], chunk.replies[index]);
-      ++chunk.printed_count;
-      if (awaits_results_) checker_.check_result(chunk.entries[index], chunk.replies[index].job);
+    const auto print_rows = [&](std::size_t end_index) {
+      for (std::size_t& index = chunk.printed_count; index < end_index; ++index)
+        printer_->print_outcome(chunk.entries[index], chunk.replies[index]);
     };
     if (awaits_results_) {
+      // The column duplicate_of needs the analyses of the whole chunk.
+      const bool defers_rows = options_.is_strict && options_.output_format == OutputFormat::kCsv;
+      const auto handle_result = [&](std::size_t index) {
+        if (!defers_rows) print_rows(index + 1);
+        checker_.check_result(progress_.preceding_count + index, chunk.entries[index],
+                              chunk.replies[index].job);
+      };
       progress_.following_count =
           submitted_count_ - progress_.preceding_count - chunk.entries.size();
-      wait_with_progress(session_.get_client(), chunk.replies, print_entry, progress_);
+      wait_with_progress(session_.get_client(), chunk.replies, handle_result, progress_);
+      analyze_possible_duplicates(chunk);
       progress_.preceding_count += chunk.entries.size();
-    } else {
-      for (std::size_t index = 0; index < chunk.entries.size(); ++index) print_entry(index);
     }
+    print_rows(chunk.entries.size());
     chunks_.pop_front();
-    analyze_possible_duplicates();
   }
 
-  void analyze_possible_duplicates() {
-    const std::vector<PuzzleEntry> entries = checker_.take_possible_duplicates();
-    if (entries.empty()) return;
+  // Adds "duplicate_of" to the jobs of `chunk`. An original can be in an earlier chunk.
+  void analyze_possible_duplicates(Chunk& chunk) {
+    const std::vector<PackChecker::IndexedEntry> candidates = checker_.take_possible_duplicates();
+    if (candidates.empty()) return;
+    std::vector<PuzzleEntry> entries;
+    entries.reserve(candidates.size());
+    for (const auto& candidate : candidates) entries.push_back(candidate.entry);
     Options options = options_;
     options.analyzes = true;
     options.finds_hardest_start = false;
@@ -197,7 +206,11 @@ class PackPipeline {
     if (!options.tag.empty()) options.tag = format_duplicate_check_tag(options.tag);
     std::vector<JobReply> replies = submit_entries(session_.get_client(), entries, options);
     wait_with_progress(session_.get_client(), replies, [&](std::size_t index) {
-      checker_.check_duplicate(entries[index], replies[index].job);
+      const std::optional<std::string> name =
+          checker_.check_duplicate(entries[index], replies[index].job);
+      const std::size_t input_index = candidates[index].input_index;
+      if (name && input_index >= progress_.preceding_count)
+        chunk.replies.at(input_index - progress_.preceding_count).job["duplicate_of"] = *name;
     });
   }
 

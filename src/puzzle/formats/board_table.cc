@@ -169,6 +169,24 @@ KeyPredicate select_date_predicate(const CsvTable& table) {
   return std::ranges::all_of(boards, has_five_tiles) ? is_date_of_five_tiles : is_tile_date;
 }
 
+// Returns the columns that state the optimum, such as "Moves", "Min. moves" or "# of moves". Other
+// words, as in "Max moves" or "First moves", name another figure.
+std::vector<std::size_t> list_moves_columns(const CsvRecord& header) {
+  static const std::regex name_pattern(fmt::format(
+      "{0}*(moves|movecount|solutionlength){0}*|optim(al|um)",
+      "(min(imum|imal)?|optim(al|um)|shortest|fewest|least|num(ber)?|no|of|total|count|needed|"
+      "required|tosolve)"));
+  constexpr std::size_t kMaxNameLength = 64;  // Bounds the recursion of regex_match.
+  std::vector<std::size_t> columns;
+  for (std::size_t index = 0; index < header.size(); ++index) {
+    std::string name = boost::to_lower_copy(header[index].text);
+    std::erase_if(name, [](char byte) { return byte < 'a' || byte > 'z'; });
+    if (name.size() <= kMaxNameLength && std::regex_match(name, name_pattern))
+      columns.push_back(index);
+  }
+  return columns;
+}
+
 // Returns the predicate for a board inside quotes. A date can be one too: among tile puzzles, or
 // if its digits are complete tiles.
 KeyPredicate select_board_predicate(std::span<const TextLine> lines) {
@@ -269,10 +287,10 @@ BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
       is_format_confirmed_(format == PuzzleFormat::kCarCsv),
       is_board_date_(is_format_confirmed_ ? nullptr : select_date_predicate(table_)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
-      moves_column_(table_.find_column({"moves"})),
-      optimal_moves_column_(table_.find_column({"optimalmoves"})),
+      moves_columns_(list_moves_columns(table_.get_header())),
       positions_column_(
-          table_.find_column({"positions", "reachablepositions", "clustersize", "size"})),
+          table_.find_column({"positions", "reachablepositions", "positioncount",
+                              "numberofpositions", "reachablestates", "clustersize", "size"})),
       target_column_(table_.find_column({"target"})),
       exit_column_(table_.find_column({"exit"})),
       metric_column_(table_.find_column({"metric"})),
@@ -340,9 +358,11 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
                                   get_kind_name(imported.definition.kind)));
   }
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
-  imported.stated_moves =
-      combine_stated_figures(parse_stated_figure(get_text(moves_column_)),
-                             parse_stated_figure(get_text(optimal_moves_column_)));
+  imported.stated_moves.reset();
+  for (const std::size_t column : moves_columns_) {
+    imported.stated_moves = combine_stated_figures(std::move(imported.stated_moves),
+                                                   parse_stated_figure(get_text(column)));
+  }
   imported.stated_positions = parse_stated_figure(get_text(positions_column_));
   // A column of that name can also describe the board, as "6x6" or "small".
   if (const auto& figure = imported.stated_positions;

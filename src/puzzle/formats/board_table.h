@@ -36,8 +36,7 @@ class BoardTable {
   bool is_format_confirmed_;
   KeyPredicate is_board_date_;  // Null if no date can be a board.
   std::optional<std::size_t> name_column_;
-  std::optional<std::size_t> moves_column_;
-  std::optional<std::size_t> optimal_moves_column_;
+  std::vector<std::size_t> moves_columns_;
   std::optional<std::size_t> positions_column_;
   std::optional<std::size_t> target_column_;
   std::optional<std::size_t> exit_column_;

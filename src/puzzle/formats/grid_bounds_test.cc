@@ -183,6 +183,8 @@ TEST(GridBoundsTest, NamesAMistypedOrFramedRowThatHasAComment) {
                            "|BB.| top row\n|AA.>\n|...|"}) {
     EXPECT_THAT(parse_error(text), HasSubstr("line 1: ")) << text;
   }
+  EXPECT_THAT(parse_error("A.BC\nDDE.\nDDFG\nIJK note"), HasSubstr("line 4: "));
+  EXPECT_THAT(parse_error("BCD top row\nE.FG\nHHI.\nHHJK"), HasSubstr("line 1: "));
 }
 
 TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {

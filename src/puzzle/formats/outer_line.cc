@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <map>
 #include <string>
 
@@ -116,15 +117,30 @@ RowCells list_leading_characters(std::string_view field, const ReferenceRows& ro
   return split_characters(field);
 }
 
+// True if `cells` are ascending letters that `rows` lack, each within a row's width of one of
+// theirs.
+bool continues_alphabet(const RowCells& cells, const ReferenceRows& rows) {
+  const auto is_next_label = [&](std::string_view cell) {
+    const auto is_near = [&](char label) {
+      return std::isalpha(static_cast<unsigned char>(label)) != 0 &&
+             std::abs(label - cell[0]) <= std::ssize(rows.neighbor);
+    };
+    return !contains_any(rows.text, cell) && std::ranges::any_of(rows.text, is_near);
+  };
+  return std::ranges::is_sorted(cells) && std::ranges::all_of(cells, is_next_label);
+}
+
 // True if the first cells of `text`, before any word, are a whole row. It can lack a cell if it has
-// tokens or a comment, and almost half of them if a symbol or a piece shows that they are cells.
+// tokens, a comment or the next labels, and almost half of them if a symbol or a piece shows that
+// they are cells.
 bool begins_with_row(std::string_view text, const ReferenceRows& rows) {
   const RowCells fields = split_fields(text, " \t,;:\"()[]");
   if (fields.empty()) return false;
   const RowCells cells = rows.has_tokens ? list_leading_tokens(fields, rows)
                                          : list_leading_characters(fields[0], rows);
   if (cells.size() < 2) return false;
-  const bool can_lack_cell = rows.has_tokens || begins_comment({cells.back().end(), text.end()});
+  const bool can_lack_cell = rows.has_tokens || begins_comment({cells.back().end(), text.end()}) ||
+                             continues_alphabet(cells, rows);
   const bool has_piece_or_symbol = std::ranges::adjacent_find(cells) != cells.end() ||
                                    !std::ranges::all_of(cells, is_piece_label) ||
                                    count_continued_cells(cells, rows) > 0;

@@ -43,6 +43,19 @@ TEST(StatedFigureTest, IgnoresNeitherOfTwoColumnsOfMoves) {
   EXPECT_THAT(entries.at(1).stated_moves.value().values, IsEmpty());
 }
 
+TEST(StatedFigureTest, ReadsEachUsualNameOfTheOptimum) {
+  const auto read_moves = [](const char* name) {
+    const std::string text = fmt::format("board,{}\n{},99", name, kStatedLot);
+    return parse_puzzle_entries(text, "pack.csv").at(0).stated_moves;
+  };
+  for (const char* name : {"Min moves", "Min. Moves", "# of moves", "move_count", "Moves (optimal)",
+                           "Solution length", "Optimum", "Moves to solve"}) {
+    EXPECT_EQ(get_figure_value(read_moves(name)), 99) << name;
+  }
+  for (const char* name : {"Max moves", "optimal_first_moves", "hardest_start_moves", "Solution"})
+    EXPECT_FALSE(read_moves(name)) << name;
+}
+
 TEST(StatedFigureTest, TakesNoSizeOfTheBoardForAFigure) {
   for (const char* size : {"6x6", "small"}) {
     const std::string text = fmt::format("board,size\n{},{}", kStatedLot, size);
