@@ -6,8 +6,12 @@
 
 **Cause.** A session does not watch its socket while the handler has its request.
 
-**Open.** No fix was built. The server cannot tell a closed connection from a half-closed one, whose client gets its reply today.
-Evicting such sessions at the limit would not end their waits in `JobService`, and the limit of requests is all that bounds the
-memory of those. A fix needs a way to end a wait early.
+**Fix.** The request's disconnect token, which only `generate` used, also ends a wait in `JobWaiters`. The request then gets its ordinary reply.
 
-**Tests.** `known_bug_abandoned_long_polls` is an expected failure.
+**Rejected.** Evicting such sessions at the limit would not end their waits, and the limit of requests is all that bounds their memory.
+Ending the wait only after a refusal would refuse one innocent request each time.
+
+**Cost.** The server cannot tell a closed connection from a half-closed one, so the client of the latter gets its reply within 250 ms,
+whatever the job's state. A client that vanishes without closing counts until its `wait` ends.
+
+**Test.** `test_long_polls_end_with_their_connections` in `tests/http/blocking_client_test.py`.

@@ -7,7 +7,11 @@
 **Cause.** The snapshot of the list is only in memory. A restart of all nodes or hundreds of other lists remove it, and it cannot
 be rebuilt once the jobs have changed.
 
-**Open.** A client that lists again and skips the printed jobs would silently print jobs out of order. One that reads all pages
-first needs memory or disk for all jobs, and only shortens the interval. The error says to read the list again.
+**Fix.** The command line and the Python client list again, and skip the jobs that they have returned. Only jobs that were submitted or
+completed during the list can then be out of order, as those that completed already were.
 
-**Tests.** `known_bug_expired_list_cursor` is an expected failure.
+**Rejected.** A client that reads all pages first needs memory for all jobs, and only shortens the interval. Snapshots on disk would be evicted too.
+
+**Cost.** About 150 bytes per listed job in the client, for these two orders. Other HTTP clients still get the documented 400.
+
+**Test.** `test_sorted_lists_have_each_job_once_although_their_cursors_expire` in `tests/install/python_client_test.py`.

@@ -15,9 +15,23 @@ far as the accountant grants it.
 images got 503 and the node reached 65 MiB. The cause was [uncounted results of batch submissions](waiting-batches-keep-results.md),
 more of which now ran. With that bug fixed, five runs had no 503 for an image and at most 51 MiB, so the queue stays.
 
-**Open.** Pages and batch submissions still wait for each other: behind stalled downloads of large pages, and without a majority.
-Two changes were considered and not built. A deadline would fail batch submissions on a healthy, busy node. A short page from the
-queue of small replies would let lists delay the reading and cancelling of single jobs.
+**Tests.** `ReplyBudgetTest.UnreadMediumResponsesDoNotDelayPages`.
 
-**Tests.** `ReplyBudgetTest.UnreadMediumResponsesDoNotDelayPages`. `known_bug_unread_pages` and `known_bug_queued_list_timeouts`
-are expected failures.
+## Pages and batch submissions waited for each other
+
+**Symptom.** Six stalled downloads of pages delayed a list of one job by 30 s. Without a majority, 12 lists got their 503 in turn.
+
+**Cause.** A reservation lasted while its request waited for something other than memory, a client or a majority, and the queue waited with it.
+
+**Fix.** The queue counts work and unsent bodies separately. Once the bodies leave no room for a whole page, pages get 256 KiB, and
+a submission still fits. A request that has queued for 3 s is refused if the node sees no majority. In every queue, and for uploads,
+a transfer that blocks others is closed after 5 s without a byte. The list now takes 0.3 s, and the last 503 comes after 6 s.
+
+**Rejected.** A plain deadline would fail batch submissions on a healthy, busy node. Short pages from the queue of small replies would delay
+the reading and cancelling of single jobs. Spooling bodies to disk would make replies depend on a disk that can be full or hung.
+
+**Cost.** Pages can take a further quarter of the headroom, as far as the accountant grants it. Stalled downloads of large single replies, such as
+images, still delay their like by about 6 s for every few of them.
+
+**Tests.** `tests/http/blocking_client_test.py`, `ReplyBudgetTest.UnreadPagesShortenFurtherPagesAndDelayNoSubmission` and
+`RefusesThePagesThatHaveWaitedThroughAnOutage`, and `HttpServerTest.ClosesStalledTransfersEarlyOnlyIfTheyBlockOthers`.

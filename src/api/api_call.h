@@ -41,6 +41,10 @@ ApiError convert_service_error(const ServiceError& error);
 void reserve_memory(const ApiCallPointer& call, std::size_t byte_count,
                     std::function<void(const ApiCallPointer&)> serve);
 
+// The same for work on as many jobs as fit into the byte count that `serve` gets.
+void reserve_part(const ApiCallPointer& call,
+                  std::function<void(const ApiCallPointer&, std::size_t)> serve);
+
 // Returns a copy of `call` for a step before the last. Its response is passed on only if it is an
 // error; any other is discarded, with its reservation, and `continuation` runs.
 ApiCallPointer create_step(const ApiCallPointer& call, std::function<void()> continuation);

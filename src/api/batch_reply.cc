@@ -80,19 +80,19 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
     const std::size_t byte_count =
         budget_.limit_job_bytes(select_part(budget_.select_part_bytes()));
     // A refused reservation fails only the entries of this part.
-    const auto send_part = [self = shared_from_this(), respond, byte_count](HttpResponse part) {
-      if (part.status == 200) return respond(std::move(part));
-      const auto error = std::make_shared<const ApiError>(self->budget_.create_refusal(byte_count));
+    const auto self = shared_from_this();
+    const auto refuse_part = [self, respond](const ApiError& refusal) {
+      const auto error = std::make_shared<const ApiError>(refusal);
       for (std::size_t index = self->part_begin_; index < self->part_end_; ++index) {
         if (!self->entries_[index].error) self->entries_[index].error = error;
       }
       self->encode_part(Jobs(self->part_end_ - self->part_begin_), respond);
     };
-    budget_.reserve_bytes(byte_count, send_part,
-                          [self = shared_from_this(), byte_count](const Responder& release) {
-                            self->select_part(byte_count);  // Jobs can end during the wait.
-                            self->read_part(release);
-                          });
+    const auto read_part = [self](const Responder& release, std::size_t granted_bytes) {
+      self->select_part(granted_bytes);  // Jobs can end during the wait.
+      self->read_part(release);
+    };
+    budget_.reserve_bytes({byte_count, read_part, respond, refuse_part});
   }
 
   // After the first error, only the jobs that need no majority are read.
@@ -207,10 +207,12 @@ void read_batch(const ApiCallPointer& call, std::vector<BatchReplyEntry> entries
                 Duration timeout) {
   const std::vector<std::string> job_ids = list_job_ids(entries);
   const auto reply = std::make_shared<BatchReply>(*call, std::move(entries), /*reads_jobs=*/true);
-  call->service.wait_for_jobs(job_ids, timeout, [reply, respond = call->respond](auto result) {
-    if (const auto* error = std::get_if<ServiceError>(&result)) reply->stop_reading(*error);
-    reply->produce_part(respond);
-  });
+  call->service.wait_for_jobs(job_ids, timeout, call->request->disconnect_token,
+                              [reply, respond = call->respond](auto result) {
+                                if (const auto* error = std::get_if<ServiceError>(&result))
+                                  reply->stop_reading(*error);
+                                reply->produce_part(respond);
+                              });
 }
 
 }  // namespace neroli

@@ -42,20 +42,21 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
     const std::size_t result_bytes = std::exchange(required_result_bytes_, 0);
     const std::size_t byte_count = std::max(entries_.size() == 1 ? 0 : budget.get_max_part_bytes(),
                                             kResultCopyCount * result_bytes);
-    const std::size_t reserved_bytes = budget.limit_job_bytes(byte_count);
-    const auto end_step = [=, &budget](HttpResponse response) {
+    const auto run_step = [self, byte_count](const Responder& release, std::size_t) {
+      self->run_step(byte_count / kResultCopyCount, release);
+    };
+    const auto end_step = [self](HttpResponse response) {
       response.reservation.reset();
-      if (response.status >= 400) {
-        // Only the first submission needs the memory for a large result.
-        std::vector<std::size_t> indices(result_bytes > 0 ? 1 : self->submissions_.size());
-        std::iota(indices.begin(), indices.end(), 0);
-        self->refuse_submissions(indices, budget.create_refusal(reserved_bytes));
-      }
       self->start_step();
     };
-    budget.reserve_bytes(reserved_bytes, end_step, [self, byte_count](const Responder& release) {
-      self->run_step(byte_count / kResultCopyCount, release);
-    });
+    const auto refuse_step = [self, result_bytes](const ApiError& error) {
+      // Only the first submission needs the memory for a large result.
+      std::vector<std::size_t> indices(result_bytes > 0 ? 1 : self->submissions_.size());
+      std::iota(indices.begin(), indices.end(), 0);
+      self->refuse_submissions(indices, error);
+      self->start_step();
+    };
+    budget.reserve_bytes({budget.limit_job_bytes(byte_count), run_step, end_step, refuse_step});
   }
 
  private:

@@ -16,11 +16,7 @@ namespace {
 // take effect.
 void delete_and_log_jobs(const ApiCallPointer& call, const std::vector<std::string>& job_ids,
                          const std::function<HttpResponse(const Deletion&)>& encode) {
-  const std::size_t part_bytes = job_ids.size() > 1
-                                     ? call->reply_budget.select_part_bytes()
-                                     : call->reply_budget.limit_job_bytes(
-                                           call->service.select_reply_part(job_ids, 0).byte_count);
-  reserve_memory(call, part_bytes, [=](const ApiCallPointer& admitted) {
+  const auto delete_jobs = [=](const ApiCallPointer& admitted, std::size_t part_bytes) {
     const auto log_job = [token_name = admitted->principal.name](const std::string& job_id,
                                                                  const char* verb) {
       spdlog::info("job {} {} with the token {:?}", job_id, verb, token_name);
@@ -36,7 +32,12 @@ void delete_and_log_jobs(const ApiCallPointer& call, const std::vector<std::stri
     };
     admitted->service.delete_jobs(job_ids, part_bytes,
                                   bind_response<Deletion>(admitted, log_and_encode));
-  });
+  };
+  if (job_ids.size() > 1) return reserve_part(call, delete_jobs);
+  const std::size_t job_bytes =
+      call->reply_budget.limit_job_bytes(call->service.select_reply_part(job_ids, 0).byte_count);
+  reserve_memory(call, job_bytes,
+                 [=](const ApiCallPointer& admitted) { delete_jobs(admitted, job_bytes); });
 }
 
 nlohmann::ordered_json encode_unconfirmed_machines(const Deletion& deletion) {

@@ -102,9 +102,10 @@ void respond_to_submission(const ApiCallPointer& call, const std::string& job_id
       bind_response<Job>(admitted, create_acceptance_response)(std::move(job));
     });
   };
-  call->service.wait_for_jobs({job_id}, timeout, [=](const auto& /*result*/) {
-    reserve_memory(call, estimate_job_bytes(*call, job_id), read_job);
-  });
+  call->service.wait_for_jobs({job_id}, timeout, call->request->disconnect_token,
+                              [=](const auto& /*result*/) {
+                                reserve_memory(call, estimate_job_bytes(*call, job_id), read_job);
+                              });
 }
 
 // `is_large` says that the request must not hold `job` while it waits for time or memory.
@@ -283,21 +284,20 @@ void serve_job_submission(const ApiCallPointer& call) {
 }
 
 void serve_job_list(const ApiCallPointer& call) {
-  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
-  reserve_memory(call, page_bytes,
-                 [=, query = parse_job_query(*call->request),
-                  page_size = parse_page_size(*call->request)](const ApiCallPointer& admitted) {
-                   admitted->service.list_jobs(
-                       query, get_query_value(*admitted->request, "cursor"), page_size, page_bytes,
-                       bind_response<JobPage>(admitted, create_job_page_response));
-                 });
+  reserve_part(
+      call, [query = parse_job_query(*call->request), page_size = parse_page_size(*call->request)](
+                const ApiCallPointer& admitted, std::size_t page_bytes) {
+        admitted->service.list_jobs(query, get_query_value(*admitted->request, "cursor"), page_size,
+                                    page_bytes,
+                                    bind_response<JobPage>(admitted, create_job_page_response));
+      });
 }
 
 void serve_job(const ApiCallPointer& call) {
-  call->service.wait_for_jobs({call->job_id}, parse_wait_timeout(*call->request),
-                              require_value<std::monostate>(call, [call](std::monostate) {
-                                respond_with_job(call, create_job_response);
-                              }));
+  call->service.wait_for_jobs(
+      {call->job_id}, parse_wait_timeout(*call->request), call->request->disconnect_token,
+      require_value<std::monostate>(
+          call, [call](std::monostate) { respond_with_job(call, create_job_response); }));
 }
 
 void serve_job_cancellation(const ApiCallPointer& call) {
@@ -384,8 +384,7 @@ void serve_puzzle_check(const ApiCallPointer& call) {
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
-  reserve_memory(call, page_bytes, [page_bytes](const ApiCallPointer& admitted) {
+  reserve_part(call, [](const ApiCallPointer& admitted, std::size_t page_bytes) {
     admitted->service.export_records(
         get_query_value(*admitted->request, "cursor"), page_bytes,
         bind_response<RecordPage>(admitted, create_record_page_response));

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxSmallBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxPartBytes = std::size_t{16} << 20;
 constexpr Duration kReservationTimeout = std::chrono::seconds(5);
 constexpr Duration kReservationRetryDelay = std::chrono::milliseconds(20);
+// As long as a request waits for a majority.
+constexpr Duration kOutageTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxBorrowedBytes = std::size_t{20} << 20;
 
 ApiError create_memory_error(const MemoryAccountant& accountant, std::size_t byte_count) {
@@ -25,35 +27,69 @@ ApiError create_memory_error(const MemoryAccountant& accountant, std::size_t byt
 
 }  // namespace
 
-// First in, first out. Its reservations total at most `capacity_bytes`, unless there is only one.
+// First in, first out. Its reservations stay within its Limits, unless there is only one.
 class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
  public:
-  Queue(MemoryAccountant accountant, Clock& clock, Executor& executor, std::size_t capacity_bytes)
+  struct Limits {
+    std::size_t max_work_bytes = 0;   // Of the requests that are being produced.
+    std::size_t max_total_bytes = 0;  // With the bodies that are being sent.
+  };
+
+  // `find_outage` is null unless all requests of this queue need a majority.
+  Queue(MemoryAccountant accountant, Clock& clock, Executor& executor, Limits limits,
+        OutageFinder find_outage)
       : accountant_(std::move(accountant)),
         clock_(clock),
         executor_(executor),
-        capacity_bytes_(capacity_bytes) {}
+        limits_(limits),
+        find_outage_(std::move(find_outage)) {}
 
-  void add_waiter(std::size_t byte_count, Responder respond,
-                  std::function<void(Responder)> produce) {
-    waiters_.push_back({byte_count, clock_.get_time() + kReservationTimeout, std::move(respond),
-                        std::move(produce)});
+  void add_waiter(MemoryRequest request) {
+    waiters_.push_back({std::move(request), clock_.get_time()});
     admit_waiters();
   }
 
  private:
-  struct Waiter {
-    std::size_t byte_count = 0;
-    TimePoint deadline;
-    Responder respond;
-    std::function<void(Responder)> produce;
+  struct Waiter : MemoryRequest {
+    TimePoint start_time;
   };
 
+  [[nodiscard]] std::size_t select_byte_count(const Waiter& waiter) const {
+    const bool is_short =
+        body_bytes_ + waiter.byte_count > limits_.max_work_bytes ||
+        accountant_.get_available_bytes(MemoryClass::kTransient) < waiter.byte_count;
+    return waiter.is_divisible && is_short ? std::min(waiter.byte_count, kMaxSmallBytes)
+                                           : waiter.byte_count;
+  }
+
+  [[nodiscard]] bool has_room(std::size_t byte_count) const {
+    return work_bytes_ + body_bytes_ == 0 ||
+           (work_bytes_ + byte_count <= limits_.max_work_bytes &&
+            work_bytes_ + body_bytes_ + byte_count <= limits_.max_total_bytes);
+  }
+
+  // Without a majority, each admitted request holds its memory until its own timeout.
+  [[nodiscard]] std::optional<ApiError> find_long_outage(const Waiter& waiter) const {
+    if (!find_outage_ || clock_.get_time() < waiter.start_time + kOutageTimeout)
+      return std::nullopt;
+    return find_outage_();
+  }
+
+  Waiter take_first_waiter() {
+    Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    return waiter;
+  }
+
   void admit_waiters() {
-    while (!is_evicting_ && !waiters_.empty() &&
-           (reserved_bytes_ == 0 ||
-            reserved_bytes_ + waiters_.front().byte_count <= capacity_bytes_)) {
-      const std::size_t byte_count = waiters_.front().byte_count;
+    while (!is_evicting_ && !waiters_.empty()) {
+      if (const std::optional<ApiError> error = find_long_outage(waiters_.front())) {
+        take_first_waiter().refuse(*error);
+        continue;
+      }
+      const std::size_t byte_count = select_byte_count(waiters_.front());
+      if (!has_room(byte_count)) return;
+      waiters_.front().byte_count = byte_count;
       auto reservation = accountant_.try_reserve_bytes(byte_count, MemoryClass::kTransient);
       if (!reservation && byte_count <= accountant_.get_capacity_bytes()) return start_eviction();
       serve_first_waiter(std::move(reservation));
@@ -71,11 +107,11 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
   }
 
   void finish_eviction(std::optional<MemoryReservation> reservation) {
-    // Reading or cancelling a job must work on a full node. capacity_bytes_ bounds this excess.
+    // Reading or cancelling a job must work on a full node. limits_ bounds this excess.
     if (const std::size_t byte_count = waiters_.front().byte_count;
         !reservation && byte_count <= kMaxSmallBytes)
       reservation = accountant_.charge_bytes(byte_count);
-    if (!reservation && clock_.get_time() < waiters_.front().deadline) {
+    if (!reservation && clock_.get_time() < waiters_.front().start_time + kReservationTimeout) {
       retry_timer_ = clock_.start_timer(kReservationRetryDelay, [this] { start_eviction(); });
       return;
     }
@@ -85,26 +121,28 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
   }
 
   void serve_first_waiter(std::optional<MemoryReservation> reservation) {
-    Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
-    if (!reservation) {
-      return waiter.respond(create_memory_error(accountant_, waiter.byte_count).create_response());
-    }
-    reserved_bytes_ += waiter.byte_count;
-    waiter.produce([this, memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
-                    respond = std::move(waiter.respond)](HttpResponse response) {
-      reserve_body(memory, response);
-      respond(std::move(response));
-      admit_waiters();
-    });
+    Waiter waiter = take_first_waiter();
+    if (!reservation) return waiter.refuse(create_memory_error(accountant_, waiter.byte_count));
+    work_bytes_ += waiter.byte_count;
+    waiter.produce(
+        [this, memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
+         respond = std::move(waiter.respond)](HttpResponse response) {
+          reserve_body(memory, response);
+          respond(std::move(response));
+          admit_waiters();
+        },
+        waiter.byte_count);
   }
 
   void reserve_body(const std::shared_ptr<MemoryReservation>& memory, HttpResponse& response) {
     const auto* const body = std::get_if<std::string>(&response.body);
-    resize_reservation(*memory, body != nullptr ? body->capacity() : 0);
+    work_bytes_ -= memory->get_byte_count();
+    memory->set_byte_count(body != nullptr ? body->capacity() : 0);
+    body_bytes_ += memory->get_byte_count();
     response.reservation = {this, [weak_queue = weak_from_this(), memory](const void*) {
                               if (const auto queue = weak_queue.lock()) {
-                                queue->resize_reservation(*memory, 0);
+                                queue->body_bytes_ -= memory->get_byte_count();
+                                memory->set_byte_count(0);
                                 queue->admit_waiters();
                               }
                             }};
@@ -114,29 +152,31 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
     };
   }
 
-  void resize_reservation(MemoryReservation& memory, std::size_t byte_count) {
-    reserved_bytes_ += byte_count - memory.get_byte_count();
-    memory.set_byte_count(byte_count);
-  }
-
   MemoryAccountant accountant_;
   Clock& clock_;
   Executor& executor_;
-  std::size_t capacity_bytes_;
-  std::size_t reserved_bytes_ = 0;
+  Limits limits_;
+  OutageFinder find_outage_;
+  std::size_t work_bytes_ = 0;
+  std::size_t body_bytes_ = 0;
   std::deque<Waiter> waiters_;
   bool is_evicting_ = false;  // For the first waiter.
   std::unique_ptr<Timer> retry_timer_;
 };
 
-ReplyBudget::ReplyBudget(MemoryAccountant accountant, Clock& clock, Executor& eviction_executor)
+ReplyBudget::ReplyBudget(MemoryAccountant accountant, Clock& clock, Executor& eviction_executor,
+                         OutageFinder find_outage)
     : accountant_(std::move(accountant)) {
   // The shares leave most of the memory to the searches.
-  for (std::shared_ptr<Queue>* queue :
-       {&small_queue_, &medium_queue_, &page_queue_, &large_queue_}) {
+  const std::size_t share_bytes = accountant_.get_headroom_bytes() / 2;
+  for (std::shared_ptr<Queue>* queue : {&small_queue_, &medium_queue_, &large_queue_}) {
     *queue = std::make_shared<Queue>(accountant_, clock, eviction_executor,
-                                     accountant_.get_headroom_bytes() / 2);
+                                     Queue::Limits{share_bytes, share_bytes}, nullptr);
   }
+  // Pages become short before their bodies fill the share, so one whole part always has room.
+  page_queue_ = std::make_shared<Queue>(
+      accountant_, clock, eviction_executor,
+      Queue::Limits{share_bytes, share_bytes + get_max_part_bytes()}, std::move(find_outage));
 }
 
 std::size_t ReplyBudget::get_max_part_bytes() const {
@@ -154,18 +194,14 @@ std::size_t ReplyBudget::limit_job_bytes(std::size_t byte_count) const {
   return byte_count <= max_bytes + kMaxBorrowedBytes ? std::min(byte_count, max_bytes) : byte_count;
 }
 
-ApiError ReplyBudget::create_refusal(std::size_t byte_count) const {
-  return create_memory_error(accountant_, byte_count);
-}
-
 const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_; }
 
-void ReplyBudget::reserve_bytes(std::size_t byte_count, Responder respond,
-                                std::function<void(Responder)> produce) {
+void ReplyBudget::reserve_bytes(MemoryRequest request) {
+  const std::size_t byte_count = request.byte_count;
   Queue& part_queue = byte_count == get_max_part_bytes() ? *page_queue_ : *medium_queue_;
   Queue& bulk_queue = byte_count <= get_max_part_bytes() ? part_queue : *large_queue_;
   Queue& queue = byte_count <= kMaxSmallBytes ? *small_queue_ : bulk_queue;
-  queue.add_waiter(byte_count, std::move(respond), std::move(produce));
+  queue.add_waiter(std::move(request));
 }
 
 }  // namespace neroli

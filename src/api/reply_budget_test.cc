@@ -13,10 +13,16 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 
 class ReplyBudgetTest : public ::testing::Test {
  protected:
-  void reserve_bytes(std::size_t byte_count) {
+  void reserve_bytes(std::size_t byte_count, bool is_divisible = false) {
     budget_.reserve_bytes(
-        byte_count, [this](HttpResponse response) { responses_.push_back(std::move(response)); },
-        [this](Responder respond) { admitted_responders_.push_back(std::move(respond)); });
+        {byte_count,
+         [this](Responder respond, std::size_t granted_bytes) {
+           admitted_responders_.push_back(std::move(respond));
+           last_granted_bytes_ = granted_bytes;
+         },
+         [this](HttpResponse response) { responses_.push_back(std::move(response)); },
+         [this](const ApiError& error) { responses_.push_back(error.create_response()); },
+         is_divisible});
   }
 
   simulation::Simulator simulator_{{.node_count = 1}, [](Environment&) { return nullptr; }};
@@ -24,7 +30,10 @@ class ReplyBudgetTest : public ::testing::Test {
   MemoryAccountant accountant_{64 * kMebibyte, /*headroom_bytes=*/8 * kMebibyte};
   std::deque<HttpResponse> responses_;
   std::deque<Responder> admitted_responders_;
-  ReplyBudget budget_{accountant_, *environment_.clock, *environment_.file_executor};
+  std::size_t last_granted_bytes_ = 0;
+  std::optional<ApiError> outage_;
+  ReplyBudget budget_{accountant_, *environment_.clock, *environment_.file_executor,
+                      [this] { return outage_; }};
 };
 
 TEST_F(ReplyBudgetTest, CountsABodyUntilItsResponseIsDestroyed) {
@@ -62,6 +71,33 @@ TEST_F(ReplyBudgetTest, UnreadMediumResponsesDoNotDelayPages) {
   }
   reserve_bytes(budget_.get_max_part_bytes());
   EXPECT_EQ(admitted_responders_.size(), 4);
+}
+
+TEST_F(ReplyBudgetTest, UnreadPagesShortenFurtherPagesAndDelayNoSubmission) {
+  const std::size_t part_bytes = budget_.get_max_part_bytes();
+  for (std::size_t index = 0; index < 12; ++index) {
+    reserve_bytes(part_bytes, /*is_divisible=*/true);
+    ASSERT_EQ(admitted_responders_.size(), index + 1);
+    EXPECT_EQ(last_granted_bytes_ == part_bytes, index < 5) << "index=" << index;
+    admitted_responders_[index]({.body = std::string(last_granted_bytes_ / 4, 'a')});
+  }
+  reserve_bytes(part_bytes);
+  EXPECT_EQ(admitted_responders_.size(), 13);
+  responses_.clear();
+  reserve_bytes(part_bytes, /*is_divisible=*/true);
+  EXPECT_EQ(last_granted_bytes_, part_bytes);
+}
+
+TEST_F(ReplyBudgetTest, RefusesThePagesThatHaveWaitedThroughAnOutage) {
+  for (int index = 0; index < 10; ++index) reserve_bytes(budget_.get_max_part_bytes());
+  simulator_.run_for(std::chrono::seconds(4));
+  admitted_responders_.at(0)({});
+  EXPECT_EQ(admitted_responders_.size(), 3) << "a node that is only busy refuses none";
+  outage_.emplace(ErrorCode::kUnavailable, "no majority");
+  admitted_responders_.at(1)({});
+  EXPECT_EQ(std::ranges::count(responses_, 503, &HttpResponse::status), 7);
+  reserve_bytes(budget_.get_max_part_bytes());
+  EXPECT_EQ(admitted_responders_.size(), 4) << "a new request makes its own attempt";
 }
 
 TEST_F(ReplyBudgetTest, AdmitsSmallResponsesOnAFullNode) {

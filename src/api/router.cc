@@ -157,7 +157,11 @@ class Router final : public HttpHandler {
  public:
   explicit Router(RouterContext context)
       : context_(std::move(context)),
-        reply_budget_(context_.memory_accountant, context_.clock, context_.bulk_executor),
+        reply_budget_(context_.memory_accountant, context_.clock, context_.bulk_executor,
+                      [this]() -> std::optional<ApiError> {
+                        const std::optional<ServiceError> error = context_.service.find_outage();
+                        return error ? std::optional(convert_service_error(*error)) : std::nullopt;
+                      }),
         routes_(list_routes(context_)),
         startup_deadline_(context_.clock.get_time() + kStartupPeriod) {}
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -322,7 +323,22 @@ DeletionReply JobClient::delete_jobs(std::span<const Json> job_ids) {
 
 void JobClient::list_jobs(const QueryParameters& parameters,
                           const std::function<bool(const Json&)>& on_item) {
-  read_pages("/v1/jobs", parameters, "jobs", on_item);
+  const auto sort = parameters.find("sort");
+  if (sort == parameters.end() ||
+      (sort->second != "optimal_moves" && sort->second != "reachable_positions"))
+    return read_pages("/v1/jobs", parameters, "jobs", on_item);
+  // Only the cursors of these orders expire. The list then starts again, without the visited jobs.
+  std::set<std::string> visited_ids;
+  while (true) {
+    const std::size_t visited_count = visited_ids.size();
+    try {
+      return read_pages("/v1/jobs", parameters, "jobs", [&](const Json& job) {
+        return !visited_ids.insert(job.at("id").get<std::string>()).second || on_item(job);
+      });
+    } catch (const BadRequestError&) {
+      if (visited_ids.size() == visited_count) throw;
+    }
+  }
 }
 
 void JobClient::export_records(const std::function<bool(const Json&)>& on_item) {

@@ -96,7 +96,7 @@ class ReplicatedJobService final : public JobService {
 
   void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
                 ServiceCallback<std::vector<std::optional<Job>>> callback) override {
-    wait_for_jobs(job_ids, wait_timeout,
+    wait_for_jobs(job_ids, wait_timeout, /*stop_token=*/{},
                   forward_errors<std::monostate>(
                       callback, [this, ids = parse_job_ids(job_ids), callback](std::monostate) {
                         read_jobs(ids, callback);
@@ -104,10 +104,11 @@ class ReplicatedJobService final : public JobService {
   }
 
   void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
+                     const std::stop_token& stop_token,
                      ServiceCallback<std::monostate> callback) override {
     if (wait_timeout <= Duration::zero()) return callback(std::monostate());
     const std::vector<JobId> ids = parse_job_ids(job_ids);
-    auto wait = [this, ids, wait_timeout, callback] {
+    auto wait = [this, ids, wait_timeout, stop_token, callback] {
       std::set<JobId> unfinished_ids;
       for (const JobId& id : ids) {
         if (assignments_.find_assignment(id) != nullptr ||
@@ -115,7 +116,7 @@ class ReplicatedJobService final : public JobService {
           unfinished_ids.insert(id);
         }
       }
-      waiters_.wait_for_jobs(std::move(unfinished_ids), wait_timeout,
+      waiters_.wait_for_jobs(std::move(unfinished_ids), wait_timeout, stop_token,
                              [callback] { callback(std::monostate()); });
     };
     // The read brings unknown jobs to this replica, and reports a lost majority without the wait.
@@ -234,6 +235,12 @@ class ReplicatedJobService final : public JobService {
            !deletion_.may_have_deleted_files() && membership_.get_coordinator_id() &&
            membership_.get_state(environment_.node_id) != NodeState::kDead &&
            membership_.has_quorum(NodeState::kReady);
+  }
+
+  [[nodiscard]] std::optional<ServiceError> find_outage() const override {
+    if (membership_.get_coordinator_id() && membership_.has_quorum(NodeState::kReady))
+      return std::nullopt;
+    return create_unavailable_error(context_);
   }
 
   [[nodiscard]] ClusterStatus get_cluster_status() const override {

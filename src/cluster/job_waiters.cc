@@ -3,13 +3,13 @@
 namespace neroli {
 
 void JobWaiters::wait_for_jobs(std::set<JobId> ids, Duration timeout,
-                               std::function<void()> callback) {
-  if (ids.empty()) return callback();
+                               const std::stop_token& stop_token, std::function<void()> callback) {
+  if (ids.empty() || stop_token.stop_requested()) return callback();
   const std::uint64_t waiter_id = next_waiter_id_++;
   for (const JobId& id : ids) waiters_by_job_.emplace(id, waiter_id);
-  waiters_[waiter_id] = {
-      std::move(ids), std::move(callback),
-      clock_.start_timer(timeout, [this, waiter_id] { wake_waiter(waiter_id); })};
+  const auto wake = [this, waiter_id] { wake_waiter(waiter_id); };
+  waiters_[waiter_id] = {std::move(ids), std::move(callback), clock_.start_timer(timeout, wake),
+                         std::make_unique<StopCallback>(stop_token, wake)};
 }
 
 void JobWaiters::notify_job_ended(const JobId& id) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <stop_token>
 #include <utility>
 
 #include "jobs/record_store.h"
@@ -17,16 +18,19 @@ class JobWaiters {
  public:
   explicit JobWaiters(Clock& clock) : clock_(clock) {}
 
-  // Runs `callback` once notify_job_ended has named all of `ids`, or after `timeout`. It runs
-  // inside the call if `ids` is empty.
-  void wait_for_jobs(std::set<JobId> ids, Duration timeout, std::function<void()> callback);
+  // Runs `callback` once notify_job_ended has named all of `ids`, after `timeout`, or when the
+  // event thread stops `stop_token`. It can run inside the call.
+  void wait_for_jobs(std::set<JobId> ids, Duration timeout, const std::stop_token& stop_token,
+                     std::function<void()> callback);
   void notify_job_ended(const JobId& id);
 
  private:
+  using StopCallback = std::stop_callback<std::function<void()>>;
   struct Waiter {
     std::set<JobId> remaining_ids;
     std::function<void()> callback;
     std::unique_ptr<Timer> timer;
+    std::unique_ptr<StopCallback> stop_callback;
   };
 
   void wake_waiter(std::uint64_t waiter_id);

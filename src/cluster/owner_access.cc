@@ -25,10 +25,11 @@ class OwnerAccess final : public JobAccess {
   }
 
   void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
+                     const std::stop_token& stop_token,
                      ServiceCallback<std::monostate> callback) override {
     if (wait_timeout <= Duration::zero()) return callback(std::monostate());
     mask_foreign_ids(job_ids, callback, [=, this](const JobIds& own_ids) {
-      all_jobs_.wait_for_jobs(own_ids, wait_timeout, callback);
+      all_jobs_.wait_for_jobs(own_ids, wait_timeout, stop_token, callback);
     });
   }
 

@@ -1,8 +1,10 @@
 #include "http/http_server.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
 #include <boost/asio/write.hpp>
@@ -24,6 +26,7 @@ namespace {
 namespace http = boost::beast::http;
 namespace ssl = boost::asio::ssl;
 using boost::system::error_code;
+using std::chrono::steady_clock;
 
 constexpr std::uint32_t kMaxHeaderSize = 16U << 10;
 // A parsed field takes about 80 bytes, however short it is.
@@ -35,6 +38,7 @@ constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
 constexpr std::size_t kGuaranteedTotalBodySize = std::size_t{512} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
 constexpr std::chrono::milliseconds kDisconnectPollInterval{250};
+constexpr std::chrono::milliseconds kAcceptPollInterval{2};
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 // Returns the count of bytes that the peer has acknowledged, or 0 on an error.
@@ -44,6 +48,14 @@ std::uint64_t read_acknowledged_byte_count(TcpSocket& socket) {
   socklen_t size = sizeof(words);
   ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, words.data(), &size);
   return words.back();
+}
+
+// Returns the time since the TCP handshake. Precondition: nothing has been sent on `socket`.
+std::chrono::milliseconds read_connection_age(TcpSocket& socket) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return std::chrono::milliseconds(information.tcpi_last_data_sent);
 }
 
 // Also true behind unread input, such as a TLS alert or a pipelined request.
@@ -83,6 +95,11 @@ class Session : public std::enable_shared_from_this<Session> {
     stream_.perform_handshake(bind_step(&Session::read_header));
   }
 
+  // Returns true if the client may still be in its handshake, or await its first response.
+  [[nodiscard]] bool is_new(steady_clock::time_point now) const {
+    return !has_sent_response_ && now < start_time_ + server_.options.max_accept_delay;
+  }
+
   void close_session() {
     if (!stream_.get_socket().is_open()) return;
     error_code error;
@@ -120,26 +137,50 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // An expired timer can await its turn while the next timeout is set.
   bool is_timer_current(error_code wait_error) {
-    return !wait_error && timer_.expiry() <= std::chrono::steady_clock::now() &&
-           stream_.get_socket().is_open();
+    return !wait_error && timer_.expiry() <= steady_clock::now() && stream_.get_socket().is_open();
   }
 
+  // One timeout of a transfer, and the counters at its start.
+  struct TransferPeriod {
+    Transfer transfer;
+    steady_clock::duration timeout;
+    steady_clock::time_point start_time;
+    std::uint64_t start_byte_count;
+    std::uint64_t overload_count;
+  };
+
   // The timeout starts again if `transfer` has advanced and blocks no other request.
-  void set_timeout(std::chrono::steady_clock::duration timeout,
-                   Transfer transfer = Transfer::kNone) {
-    const std::size_t progress_bytes = transfer == Transfer::kRequestBody
-                                           ? server_.options.min_body_progress_bytes
-                                           : server_.options.min_progress_bytes;
-    timer_.expires_after(timeout);
-    timer_.async_wait([this, self = shared_from_this(), timeout, transfer,
-                       min_byte_count = count_transferred_bytes(transfer) + progress_bytes,
-                       overload_count = server_.overload_count](error_code error) {
+  void set_timeout(steady_clock::duration timeout, Transfer transfer = Transfer::kNone) {
+    const auto now = steady_clock::now();
+    const std::uint64_t byte_count = count_transferred_bytes(transfer);
+    poll_transfer({transfer, timeout, now, byte_count, server_.overload_count}, now, byte_count);
+  }
+
+  // The transfer has stood at `byte_count` since `progress_time`.
+  void poll_transfer(const TransferPeriod& period, steady_clock::time_point progress_time,
+                     std::uint64_t byte_count) {
+    const auto end_time = period.start_time + period.timeout;
+    const auto poll_time = steady_clock::now() + (server_.options.stall_timeout / 5);
+    timer_.expires_at(period.transfer == Transfer::kNone ? end_time
+                                                         : std::min(end_time, poll_time));
+    timer_.async_wait([=, this, self = shared_from_this()](error_code error) {
       if (!is_timer_current(error)) return;
-      const bool blocks_requests = server_.overload_count != overload_count ||
+      const auto now = steady_clock::now();
+      const std::uint64_t new_byte_count = count_transferred_bytes(period.transfer);
+      const bool blocks_requests = server_.overload_count != period.overload_count ||
                                    (response_.has_waiters && response_.has_waiters());
-      if (blocks_requests || count_transferred_bytes(transfer) < min_byte_count)
+      if (now >= end_time) {
+        const std::size_t progress_bytes = period.transfer == Transfer::kRequestBody
+                                               ? server_.options.min_body_progress_bytes
+                                               : server_.options.min_progress_bytes;
+        if (blocks_requests || new_byte_count < period.start_byte_count + progress_bytes)
+          return close_session();
+        return set_timeout(period.timeout, period.transfer);
+      }
+      if (new_byte_count != byte_count) return poll_transfer(period, now, new_byte_count);
+      if (blocks_requests && now >= progress_time + server_.options.stall_timeout)
         return close_session();
-      set_timeout(timeout, transfer);
+      poll_transfer(period, progress_time, byte_count);
     });
   }
 
@@ -370,13 +411,14 @@ class Session : public std::enable_shared_from_this<Session> {
       finish_response();
       return;
     }
-    timer_.expires_at(std::chrono::steady_clock::time_point::max());
+    timer_.expires_at(steady_clock::time_point::max());
     produce_next_part([self = shared_from_this()](HttpResponse part) {
       part.status == 200 ? self->send_part(std::move(part)) : self->close_session();
     });
   }
 
   void finish_response() {
+    has_sent_response_ = true;
     if (message_.keep_alive()) {
       read_header();
       return;
@@ -404,6 +446,8 @@ class Session : public std::enable_shared_from_this<Session> {
   ServerState& server_;
   HttpStream stream_;
   boost::asio::steady_timer timer_;
+  steady_clock::time_point start_time_ = steady_clock::now();
+  bool has_sent_response_ = false;
   std::optional<std::list<Session*>::iterator> eviction_position_;
   boost::beast::flat_buffer buffer_{kMaxBufferSize};
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
@@ -460,7 +504,8 @@ class BeastServer final : public HttpServer {
  public:
   BeastServer(boost::asio::io_context& io_context, HttpServerOptions options)
       : state_{.options = std::move(options)},
-        listener_(io_context, state_.options.address, state_.options.listener_descriptor) {
+        listener_(io_context, state_.options.address, state_.options.listener_descriptor),
+        accept_timer_(io_context) {
     reload_certificate(state_.options.certificate_file, state_.options.private_key_file);
   }
 
@@ -481,19 +526,46 @@ class BeastServer final : public HttpServer {
   void start_serving(HttpHandler& handler) override {
     state_.handler = &handler;
     listener_.start_accepting([this](TcpSocket socket) {
-      if (state_.counters.open_connection_count >= state_.options.max_connection_count) {
-        if (state_.evictable_sessions.empty()) return;
-        state_.evictable_sessions.front()->close_session();
-      }
-      std::make_shared<Session>(state_, std::move(socket))->start_session();
+      if (try_start_session(socket)) return;
+      listener_.pause_accepting();
+      retry_connection(std::move(socket));
     });
   }
 
   [[nodiscard]] const HttpCounters& get_counters() const override { return state_.counters; }
 
  private:
+  // Returns false, with `socket` unchanged, if it must wait for a new session to advance. That wait
+  // includes the time in the backlog, so a flood delays a connection by max_accept_delay at most.
+  bool try_start_session(TcpSocket& socket) {
+    if (state_.counters.open_connection_count >= state_.options.max_connection_count) {
+      const std::list<Session*>& sessions = state_.evictable_sessions;
+      if (sessions.empty()) return true;
+      auto victim = std::ranges::find_if(sessions, [now = steady_clock::now()](Session* session) {
+        return !session->is_new(now);
+      });
+      if (victim == sessions.end()) {
+        if (read_connection_age(socket) < state_.options.max_accept_delay) return false;
+        victim = sessions.begin();
+      }
+      (*victim)->close_session();
+    }
+    std::make_shared<Session>(state_, std::move(socket))->start_session();
+    return true;
+  }
+
+  void retry_connection(TcpSocket socket) {
+    accept_timer_.expires_after(kAcceptPollInterval);
+    accept_timer_.async_wait([this, socket = std::move(socket)](error_code error) mutable {
+      if (error) return;
+      try_start_session(socket) ? listener_.resume_accepting()
+                                : retry_connection(std::move(socket));
+    });
+  }
+
   ServerState state_;
   Listener listener_;
+  boost::asio::steady_timer accept_timer_;
   std::optional<std::chrono::sys_seconds> certificate_expiry_;
 };
 

@@ -27,6 +27,9 @@ struct HttpServerOptions {
   // At this count, a new connection replaces the one that has waited longest for a request.
   // Requests other than those for monitoring get 503 once they occupy seven eighths of it.
   std::size_t max_connection_count = 1024;
+  // A connection that has had no response yet is not replaced at a lower age than this, unless the
+  // new one has waited as long for a free connection.
+  std::chrono::milliseconds max_accept_delay = std::chrono::seconds(1);
   // Grants the request bodies, which together take at most max_total_body_size, unless there is
   // only one. Otherwise a request gets 503. A total of 512 KiB is charged even past its capacity.
   MemoryAccountant memory_accountant = MemoryAccountant();
@@ -39,6 +42,8 @@ struct HttpServerOptions {
   std::size_t min_progress_bytes = std::size_t{256} << 10;  // Must be positive.
   // Replaces it for a body, because the parallel requests of an import share one uplink.
   std::size_t min_body_progress_bytes = std::size_t{32} << 10;
+  // While it blocks other requests in that way, a body or a part may stand still for this long.
+  std::chrono::milliseconds stall_timeout = std::chrono::seconds(5);
 };
 
 struct HttpCounters {

@@ -309,6 +309,46 @@ TEST_F(SlowTransferTest, StalledTransfersTimeOut) {
   EXPECT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
 }
 
+TEST_F(HttpServerTest, ClosesStalledTransfersEarlyOnlyIfTheyBlockOthers) {
+  options_.stall_timeout = std::chrono::milliseconds(50);
+  options_.max_total_body_size = kBodyLimit;
+  start_server();
+  RawClient sender(port_);
+  sender.send_bytes("POST / HTTP/1.0\r\nContent-Length: 1000\r\n\r\nabc");
+  RawClient receiver(port_);
+  receiver.send_bytes("GET /delayed HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return admitted_count_ == 2 && !delayed_responders_.empty(); }));
+  bool has_waiters = false;
+  int poll_count = 0;
+  const auto report_waiters = [&] {
+    ++poll_count;
+    return has_waiters;
+  };
+  delayed_responders_[0](
+      {.body = std::string(std::size_t{64} << 20, 'a'), .has_waiters = report_waiters});
+  ASSERT_TRUE(wait_until([&] { return poll_count > 50; }));
+  EXPECT_EQ(server_->get_counters().open_connection_count, 2);
+  has_waiters = true;
+  EXPECT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 1; }));
+  const std::string request = "POST / HTTP/1.0\r\nContent-Length: 1\r\n\r\na";
+  EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 503"));
+  EXPECT_TRUE(wait_until([&] { return sender.is_closed(); }));
+}
+
+TEST_F(HttpServerTest, BurstOfConnectionsEvictsNoneThatAwaitsItsFirstResponse) {
+  options_.max_connection_count = 4;
+  options_.max_accept_delay = std::chrono::minutes(5);
+  start_server();
+  std::deque<RawClient> clients;
+  for (int index = 0; index < 20; ++index) clients.emplace_back(port_);
+  for (RawClient& client : clients) {
+    run_handlers(io_context_);
+    client.send_bytes("GET /health HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(wait_until([&] { return client.receive_bytes().starts_with("HTTP/1.1 200"); }));
+    EXPECT_LE(server_->get_counters().open_connection_count, 4);
+  }
+}
+
 TEST_F(HttpServerTest, EvictsIdleConnectionsButNotRequestsInProgress) {
   options_.max_connection_count = 4;
   start_server();

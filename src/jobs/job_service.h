@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <variant>
 #include <vector>
@@ -152,9 +153,10 @@ class JobAccess {
   virtual void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                            ServiceCallback<std::vector<Job>> callback) = 0;
 
-  // Succeeds as soon as all the known jobs have ended or `wait_timeout` has passed. Unlike the
-  // other methods, it can run `callback` inside the call.
+  // Succeeds as soon as all the known jobs have ended, `wait_timeout` has passed, or the event
+  // thread stops `stop_token`. Unlike the other methods, it can run `callback` inside the call.
   virtual void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
+                             const std::stop_token& stop_token,
                              ServiceCallback<std::monostate> callback) = 0;
 
   // Returns the longest prefix of `job_ids` that fits into `max_bytes`, but at least one job.
@@ -232,6 +234,8 @@ class JobService : public JobAccess {
 
   // Returns true if this node has caught up and follows a coordinator that has a ready majority.
   [[nodiscard]] virtual bool is_healthy() const = 0;
+  // Returns the error of a request that needs a majority, if this node sees none.
+  [[nodiscard]] virtual std::optional<ServiceError> find_outage() const = 0;
   [[nodiscard]] virtual ClusterStatus get_cluster_status() const = 0;
   [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
   // Lets a catch-up that is due now finish without the absent `node_ids`, whatever the other stores

@@ -55,6 +55,11 @@ void Listener::start_accepting(std::function<void(TcpSocket)> on_connection) {
   accept_connection();
 }
 
+void Listener::resume_accepting() {
+  is_paused_ = false;
+  accept_connection();
+}
+
 void Listener::accept_connection() {
   acceptor_.async_accept([this](boost::system::error_code error, TcpSocket socket) {
     if (error == boost::asio::error::operation_aborted) return;
@@ -66,7 +71,7 @@ void Listener::accept_connection() {
       return;
     }
     if (!socket.set_option(ip::tcp::no_delay(true), error)) on_connection_(std::move(socket));
-    accept_connection();
+    if (!is_paused_) accept_connection();
   });
 }
 

@@ -24,6 +24,12 @@ class Listener {
   // Passes each connection, with TCP_NODELAY set, to `on_connection`.
   void start_accepting(std::function<void(TcpSocket)> on_connection);
 
+  // Further connections stay in the kernel's backlog until resume_accepting.
+  // Precondition: it is called inside `on_connection`.
+  void pause_accepting() { is_paused_ = true; }
+  // Precondition: the listener is paused, and that call of `on_connection` has returned.
+  void resume_accepting();
+
   [[nodiscard]] int get_descriptor() { return acceptor_.native_handle(); }
 
  private:
@@ -32,6 +38,7 @@ class Listener {
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer retry_timer_;
   std::function<void(TcpSocket)> on_connection_;
+  bool is_paused_ = false;
 };
 
 }  // namespace neroli

@@ -1,6 +1,7 @@
 """Installs the Python client with pip, and uses it on a real cluster."""
 
 import importlib
+import json
 import os
 import shutil
 import signal
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import yaml
-from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, REPOSITORY, CommandTest, run_tests
+from support import BINARY, HUARONG_DAO, LARGE_PUZZLE, PARKING, REPOSITORY, CommandTest, run_tests
 
 SMALL_PUZZLE = {"start": "AB.\n...", "goal": "...\n..A"}
 neroli = None
@@ -79,6 +80,25 @@ class ClientTest(CommandTest):
         self.assertNotIn(self.client.submit_job(SMALL_PUZZLE)["id"], job_ids)
         listed_ids = [job["id"] for job in self.client.list_jobs(tag="pack", limit=2)]
         self.assertCountEqual(listed_ids, job_ids)
+
+    def test_sorted_lists_have_each_job_once_although_their_cursors_expire(self):
+        self.run_neroli("solve", *[PARKING] * 1000, "--config", self.config)
+        self.client.submit_job(PARKING, max_positions=1, wait=60)
+        expected_ids = {job["id"] for job in self.client.list_jobs()}
+        jobs = self.client.list_jobs(sort="optimal_moves")
+        first_job = next(jobs)
+        command = [BINARY, "jobs", "--sort=optimal_moves", "--limit=0", "--json"]
+        process = self.enterContext(
+            subprocess.Popen([*command, "--config", self.config], stdout=subprocess.PIPE)
+        )
+        # The first page exceeds the pipe's capacity, so the process blocks before the second.
+        process.stdout.peek(1)
+        expected_ids.add(self.client.submit_job(PARKING, max_positions=1, wait=60)["id"])
+        self.run_cluster("down")
+        self.run_cluster("up")
+        self.assertCountEqual([job["id"] for job in (first_job, *jobs)], expected_ids)
+        self.assertCountEqual([json.loads(line)["id"] for line in process.stdout], expected_ids)
+        self.assertEqual(process.wait(), 0)
 
     def test_cancels_and_deletes(self):
         job_id = self.client.submit_job(LARGE_PUZZLE)["id"]

@@ -9,10 +9,11 @@ import tomllib
 import urllib.parse
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, cast
 
-from .errors import UnavailableError
+from .errors import RequestError, UnavailableError
 from .failover import ClusterAccess, FailoverTransport
 from .replies import Deletion, Job
 
@@ -166,6 +167,24 @@ class Client:
 
     def list_jobs(self, **filters: OptionValue) -> Iterator[Job]:
         """Yields the jobs of all pages. `filters` are the query parameters of GET /v1/jobs."""
+        if filters.get("sort") not in ("optimal_moves", "reachable_positions"):
+            yield from self._read_job_pages(filters)
+            return
+        # Only the cursors of these orders expire. The list then starts again.
+        visited_ids: set[str] = set()
+        while True:
+            visited_count = len(visited_ids)
+            try:
+                for job in self._read_job_pages(filters):
+                    if job["id"] not in visited_ids:
+                        visited_ids.add(job["id"])
+                        yield job
+                return
+            except RequestError as error:
+                if error.status != HTTPStatus.BAD_REQUEST or len(visited_ids) == visited_count:
+                    raise
+
+    def _read_job_pages(self, filters: Mapping[str, OptionValue]) -> Iterator[Job]:
         cursor = None
         while True:
             target = format_target("/v1/jobs", {**filters, "cursor": cursor})
