@@ -14,8 +14,9 @@ goals have over 1 MiB of cells.
 
 **Cost.** A third spelling of placements in stored puzzles. Records of 0.4.0 keep the long form, and can need a larger node for their import.
 
-**Still open.** Labels of one character allow 800,000 placements in 1 MiB. A driver with 64 MiB takes 63 MiB for 340,000 and 93 MiB for
-630,000: `known_bug_goal_placement_memory`. The puzzle and the goal tree take 15 MB each there, and are each held twice at times.
+**Second fix.** Labels of one character allow 800,000 placements in 1 MiB, and a driver with 64 MiB took 86 MiB for 630,000. Each candidate layout had a copy of the goal tree;
+sharing it left 80 MiB. The validation of the result decodes a second puzzle, and halving a placement would save only 10 MB more. So a driver now treats such goals like matrices that it cannot hold:
+the job moves to a larger node, or fails with its cause. At 64 MiB, 313,000 placements take 50 MiB, and 370,000 are refused.
 
-**Tests.** `peak_memory_test`: `test_goals_with_230_000_placements`; `request_isolation_test`:
+**Tests.** `peak_memory_test`: `test_goals_with_230_000_placements` and `test_goals_that_exceed_the_node_fail_their_job`; `request_isolation_test`:
 `test_puzzle_with_the_most_placements_is_restored_and_a_larger_one_refused`; `CanonicalFormTest.CompactFormPacksVeryManyPlacements`.

@@ -1,6 +1,6 @@
 # Planned stops with many large lots exceed `--memory`
 
-**Found by** a model that tested the [fix for busy successors](busy-successor.md). Two causes are fixed, and the bug is open.
+**Found by** a model that tested the [fix for busy successors](busy-successor.md).
 
 **Symptom.** Three nodes of 64 MiB had 90 lots of 30 billion positions, and two got SIGTERM in turn. Nodes took up to 95 MiB,
 and a stop took a minute. Three such jobs took 66 MiB without a fault.
@@ -19,7 +19,7 @@ took 60 MiB in one run.
 
 **Rejected.** Undoing the fix for busy successors: the bug shows without it, with 78 to 85 MiB, and planned stops would repeat work again.
 
-**Still open** (`known_bug_stop_with_many_jobs`).
+**What remained in 0.5.0.**
 
 - The memory plan sets aside the frames of one attempt, at 128 KiB each. A stop runs all started searches at once, each
   with its own credit windows, and a frame cannot be smaller than a record.
@@ -27,3 +27,6 @@ took 60 MiB in one run.
 - Each handover runs about three steps, so 21 searches on three cores take a minute.
 - A stopping node also starts and passes on the queued jobs that it has inherited. They have no work to save, yet use up the
   successors' budget for handovers.
+
+After the frames were bounded by their receivers and a stop became a [drain](../draining.md), five runs on busy cores peaked at 48 to 52 MiB. Their stops took 9 to 30 s, and no search started again.
+Which of those changes ended it was not measured. The script is now `test_planned_stop_beside_90_large_jobs` in `peak_memory_test.py`.

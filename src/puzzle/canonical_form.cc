@@ -311,6 +311,15 @@ std::string serialize_compact_puzzle(const Puzzle& puzzle) {
   return format_puzzle_text(puzzle, /*is_compact=*/true);
 }
 
+std::size_t count_packed_digits(std::string_view text) {
+  if (!text.starts_with(kCompactHeader)) return 0;
+  std::size_t count = 0;
+  for (std::size_t index = text.find("\np"); index < text.size();
+       index = text.find("\np", index + 1))
+    count += std::min(text.find_first_of(" \n", index + 1), text.size()) - index;
+  return count;
+}
+
 // Adds four characters for each cell of a mask, and two for each packed digit. A label that
 // resembles a mask counts as one.
 std::size_t estimate_canonical_size(std::string_view text) {
@@ -323,10 +332,7 @@ std::size_t estimate_canonical_size(std::string_view text) {
       size += std::size_t{4} * std::popcount(digit);
     }
   }
-  for (std::size_t index = text.find("\np"); index < text.size();
-       index = text.find("\np", index + 1))
-    size += 2 * (std::min(text.find_first_of(" \n", index + 1), text.size()) - index);
-  return size;
+  return size + (2 * count_packed_digits(text));
 }
 
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {

@@ -17,6 +17,8 @@ std::string serialize_compact_puzzle(const Puzzle& puzzle);
 // Returns about the size that serialize_puzzle gives for the puzzle of `text`, which either
 // function has written.
 std::size_t estimate_canonical_size(std::string_view text);
+// Returns about three times the goals' placements, if `text` is compact and has over 10,000.
+std::size_t count_packed_digits(std::string_view text);
 
 // The inverse of both; the name is empty. Throws InputError.
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle);

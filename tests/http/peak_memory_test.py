@@ -2,7 +2,9 @@
 
 import json
 import lzma
+import random
 import string
+import time
 from pathlib import Path
 
 from api_case import JOB_PATH, ClusterTestCase
@@ -10,6 +12,15 @@ from request_isolation_test import create_ring_puzzle
 from support import REPOSITORY, read_peak_mebibytes, run_tests, wait_until
 
 LABELS = [first + second for first in "abcdefghij" for second in string.ascii_uppercase][:254]
+# A lot with about 30 billion positions.
+LARGE_LOT = """
+kind = "parking"
+target = "A"
+start = [
+  "TPdXFFFLL", "TPdXE..cc", "bUU.EVeDG", "bBBBRVeDG", "AAH.R..D.",
+  "YYH.MM.Q.", "OW.CCNaQI", "OWJZZNaQI", "..JSSKK..",
+]
+"""
 
 
 def format_full_grid(piece_index):
@@ -86,6 +97,33 @@ class PeakMemoryTest(ClusterTestCase):
         job = self.call_api("GET", JOB_PATH, 200, id=self.submit_job(text)["id"], wait=60)
         self.assertEqual(job["state"], "complete")
         for process in self.processes:
+            self.assertLess(read_peak_mebibytes(process.pid), 64)
+
+    def test_goals_that_exceed_the_node_fail_their_job(self):
+        generator, labels = random.Random(1), list(string.ascii_letters + "0123")
+
+        def draw_grid():
+            cells = "".join(generator.sample(labels, len(labels))) + "#" * 14 + "9."
+            return "\n".join(cells[index : index + 8] for index in range(0, len(cells), 8))
+
+        goals = [draw_grid() for _ in range(11_000)]
+        self.start_cluster(3, "--memory=64MiB")
+        job = self.submit_job({"metric": "step", "start": draw_grid(), "goal": goals})
+        job = self.call_api("GET", JOB_PATH, 200, id=job["id"], wait=60)
+        self.assertIn("memory for the goals", job["error"])
+        for process in self.processes:
+            self.assertLess(read_peak_mebibytes(process.pid), 64)
+
+    def test_planned_stop_beside_90_large_jobs(self):
+        self.start_cluster(3, "--memory=64MiB")
+        job_ids = [self.submit_job(LARGE_LOT)["id"] for _ in range(90)]
+        time.sleep(8)
+        self.processes[1].terminate()
+        self.assertEqual(self.processes[1].wait(), 0)
+        self.assertIn(
+            self.call_api("GET", JOB_PATH, 200, id=job_ids[0])["state"], ("queued", "running")
+        )
+        for process in self.processes[::2]:
             self.assertLess(read_peak_mebibytes(process.pid), 64)
 
     def solve_with_matrices(self, start, mebibytes):

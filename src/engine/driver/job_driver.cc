@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli {
 namespace {
@@ -45,7 +46,18 @@ JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusio
       failure_policy_(node.get_resources()) {}
 
 // The first invitation to a removal gives every node the analysis so far.
-void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0 || analysis_); }
+void JobDriver::start_job() {
+  // The goals, twice, and their tree. The node's fixed buffers cover the copies of the text.
+  constexpr std::uint64_t kDriverBytesPerPackedDigit = 20;
+  const std::uint64_t goal_bytes =
+      kDriverBytesPerPackedDigit * count_packed_digits(request_.canonical_puzzle);
+  if (goal_bytes <= environment_.memory_accountant.get_capacity_bytes())
+    return begin_attempt(request_.earlier_driver_count > 0 || analysis_);
+  timer_ = environment_.clock->start_timer({}, [this, goal_bytes] {
+    handle_end_(MemoryShortage{
+        goal_bytes, "no node has the memory for the goals of this puzzle; raise --memory"});
+  });
+}
 
 void JobDriver::stop_job() {
   timer_ = nullptr;

@@ -70,6 +70,9 @@ GoalTree create_goal_tree(const std::vector<Goal>& goals) {
   GoalTree tree;
   std::vector<ConditionPath> paths = split_goals(goals, tree.conditions);
   std::ranges::sort(paths);
+  std::size_t max_node_count = 0;
+  for (const ConditionPath& path : paths) max_node_count += path.size();
+  tree.nodes.reserve(max_node_count);  // Growth would take up to three times as much.
   add_subtrees(paths, 0, tree);
   return tree;
 }

@@ -129,15 +129,15 @@ Region join_regions(const std::vector<Region>& regions) {
 class BoardPlanner {
  public:
   BoardPlanner(const Puzzle& puzzle, const RuleTable& rules, const std::vector<BoardMask>& anchors,
-               int word_bit_limit)
+               std::span<const Goal> goal_conditions, int word_bit_limit)
       : puzzle_(puzzle),
+        goal_conditions_(goal_conditions),
         rules_(rules),
         word_bit_limit_(word_bit_limit),
         regions_(find_regions(puzzle, anchors)) {
     layout_.piece_anchors = anchors;
     layout_.metric = puzzle.metric;
     layout_.has_groups = rules.uses_rule(kGroupRules);
-    layout_.goal_tree = create_goal_tree(puzzle.goals);
     crop_board();
   }
 
@@ -170,7 +170,7 @@ class BoardPlanner {
           plan_bit_planes(board_class, layout_.row_stride);
       }
     }
-    for (const Goal& goal : layout_.goal_tree.conditions) add_goal(goal);
+    for (const Goal& goal : goal_conditions_) add_goal(goal);
     return std::move(layout_);
   }
 
@@ -357,6 +357,7 @@ class BoardPlanner {
   }
 
   const Puzzle& puzzle_;
+  std::span<const Goal> goal_conditions_;
   const RuleTable& rules_;
   int word_bit_limit_;
   std::vector<std::vector<Region>> regions_;  // By class of the puzzle.
@@ -365,8 +366,9 @@ class BoardPlanner {
 };
 
 BoardLayout choose_layout(const Puzzle& puzzle, const RuleTable& rules,
-                          const std::vector<BoardMask>& anchors, int word_bit_limit) {
-  const BoardPlanner planner(puzzle, rules, anchors, word_bit_limit);
+                          const std::vector<BoardMask>& anchors,
+                          std::span<const Goal> goal_conditions, int word_bit_limit) {
+  const BoardPlanner planner(puzzle, rules, anchors, goal_conditions, word_bit_limit);
   const auto plan_variant = [&](LayoutVariant variant) {
     return BoardPlanner(planner).plan_layout(variant);
   };
@@ -406,13 +408,20 @@ std::size_t BoardLayout::count_empty_cells() const {
 }
 
 BoardLayout plan_board_layout(const Puzzle& puzzle, const RuleTable& rules, int word_bit_limit) {
-  BoardLayout layout =
-      choose_layout(puzzle, rules, find_reachable_anchors(puzzle, rules), word_bit_limit);
-  if (layout.key_word_count == 1) return layout;
-  const std::optional<std::vector<BoardMask>> anchors = find_anchors_by_fact_pairs(puzzle, rules);
-  if (!anchors) return layout;
-  BoardLayout tight = choose_layout(puzzle, rules, *anchors, word_bit_limit);
-  return tight.key_word_count < layout.key_word_count ? std::move(tight) : std::move(layout);
+  // The tree can take megabytes, so only the chosen layout gets it.
+  GoalTree goal_tree = create_goal_tree(puzzle.goals);
+  const auto choose_for_anchors = [&](const std::vector<BoardMask>& anchors) {
+    return choose_layout(puzzle, rules, anchors, goal_tree.conditions, word_bit_limit);
+  };
+  BoardLayout layout = choose_for_anchors(find_reachable_anchors(puzzle, rules));
+  if (layout.key_word_count > 1) {
+    if (const auto anchors = find_anchors_by_fact_pairs(puzzle, rules)) {
+      BoardLayout tight = choose_for_anchors(*anchors);
+      if (tight.key_word_count < layout.key_word_count) layout = std::move(tight);
+    }
+  }
+  layout.goal_tree = std::move(goal_tree);
+  return layout;
 }
 
 }  // namespace neroli
