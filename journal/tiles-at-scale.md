@@ -64,6 +64,5 @@ per member on, it now needs Young's interval like any other. Only a unit test ha
 
 ## Open
 
-- The forecast warns that 4×4 tiles need 14 TiB. It counts both parities, and extrapolates the bytes per position of thin depths. It refuses nothing.
 - The cost of a copy is two threads. Where the network is the limit it is higher, and checkpoints were half of the bytes of 2×7 tiles on 8 nodes with one failure.
 - A sparse depth of 4×4 tiles takes 50 to 100 CPU seconds, a part of it for tables.

@@ -53,13 +53,15 @@ bool does_parity_exclude(const Puzzle& puzzle, const Goal& goal, bool start_inva
 
 }  // namespace
 
-bool is_goal_excluded_by_parity(const Puzzle& puzzle) {
+bool has_parity_invariant(const Puzzle& puzzle) {
   const auto is_distinct_tile = [](const PieceClass& piece_class) {
     return piece_class.shape.size() == 1 && piece_class.pieces.size() == 1;
   };
-  if (puzzle.goals.empty() || count_empty_cells(puzzle) != 1 ||
-      !std::ranges::all_of(puzzle.classes, is_distinct_tile))
-    return false;
+  return count_empty_cells(puzzle) == 1 && std::ranges::all_of(puzzle.classes, is_distinct_tile);
+}
+
+bool is_goal_excluded_by_parity(const Puzzle& puzzle) {
+  if (puzzle.goals.empty() || !has_parity_invariant(puzzle)) return false;
   TileCells start = get_start_position(puzzle);
   start.push_back(list_other_cells(puzzle, start).front());
   const bool start_invariant = compute_move_invariant(puzzle, start);

@@ -22,6 +22,10 @@ constexpr double kMinStallSeconds = 5;
 constexpr double kStallStepCount = 4;
 // By this time, a large search has its representation and its machines.
 constexpr double kMinWarningSeconds = 5;
+// Thin depths take more bytes per position, so until a search has this share of its positions, its
+// peak can be overestimated by that factor.
+constexpr double kMinReliableShare = 0.01;
+constexpr double kMaxEarlyOverestimate = 6;
 
 }  // namespace
 
@@ -64,6 +68,11 @@ void JobForecaster::add_storage_forecast(SearchProgress& progress) const {
       extrapolate_widest_depth(progress.depth_histogram, progress.estimated_positions.value());
   progress.estimated_peak =
       estimate_peak_storage(bytes_per_position * widest_count, progress.capacity);
+  const bool is_early = static_cast<double>(progress.positions_so_far) <
+                        kMinReliableShare * progress.estimated_positions.value();
+  const double capacity_bytes = progress.capacity.memory_bytes + progress.capacity.disk_bytes;
+  if (is_early && progress.estimated_peak->memory_bytes < kMaxEarlyOverestimate * capacity_bytes)
+    return;
   if (progress.elapsed_seconds >= kMinWarningSeconds)
     progress.capacity_warning =
         format_capacity_warning(*progress.estimated_peak, progress.capacity);

@@ -11,7 +11,7 @@ namespace neroli {
 namespace {
 
 TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaitingOrStalled) {
-  constexpr double kPlacementCount = 362880;
+  constexpr double kPlacementCount = 362880 / 2.0;  // One parity.
   constexpr double kPositionsPerSecond = 1000;
   simulation::Simulator simulator({.node_count = 1}, [](Environment&) { return nullptr; });
   SearchRequest request;
@@ -52,7 +52,7 @@ TEST(JobForecasterTest, WarnsOnceThePeakExceedsMemoryAndDiskTogether) {
   simulation::Simulator simulator({.node_count = 1}, [](Environment&) { return nullptr; });
   SearchRequest request;
   request.canonical_puzzle =
-      serialize_puzzle(parse_test_puzzle("start = ['123', '456', '78.']\ndistinct = true").puzzle);
+      serialize_puzzle(parse_test_puzzle("start = ['12345', '6789.']\ndistinct = true").puzzle);
   SearchProgress progress;
   progress.capacity = {.memory_bytes = 1e12, .disk_bytes = 0};
   JobForecaster forecaster(simulator.get_environment(0), request, [&] { return progress; });
@@ -70,6 +70,9 @@ TEST(JobForecasterTest, WarnsOnceThePeakExceedsMemoryAndDiskTogether) {
   EXPECT_EQ(forecaster.get_progress().capacity_warning, "");
   EXPECT_DOUBLE_EQ(forecaster.get_progress().estimated_peak->disk_bytes,
                    peak.disk_bytes + (0.75 * peak.memory_bytes));
+
+  progress.capacity = {.memory_bytes = peak.memory_bytes / 2, .disk_bytes = 0};
+  EXPECT_EQ(forecaster.get_progress().capacity_warning, "") << "under 1% has been searched";
 
   progress.capacity = {.memory_bytes = 1 << 20, .disk_bytes = 2 << 20};
   EXPECT_THAT(forecaster.get_progress().capacity_warning,

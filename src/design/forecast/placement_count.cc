@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "design/forecast/piece_groups.h"
+#include "puzzle/goal_parity.h"
 #include "search/local/local_search.h"
 
 namespace neroli {
@@ -206,7 +207,15 @@ std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_b
       counts.size() == 1
           ? std::round(max_count)
           : std::round(sampling_margin * (max_count + ((max_count - min_count) / 4)));
-  return bound > 0 && bound < kMaxPlacementCount ? std::optional(bound) : std::nullopt;
+  if (bound <= 0 || bound >= kMaxPlacementCount) return std::nullopt;
+  // Exchanging two such tiles pairs each reachable placement with an unreachable one.
+  const auto have_equal_anchors = [](const PieceGroup& left, const PieceGroup& right) {
+    return left.size() == 2 && right.size() == 2 && left[0].anchors == right[0].anchors;
+  };
+  const bool is_half_reachable =
+      has_parity_invariant(puzzle) &&
+      std::ranges::adjacent_find(groups, have_equal_anchors) != groups.end();
+  return is_half_reachable ? std::ceil(bound / 2) : bound;
 }
 
 std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t effort_divisor) {

@@ -25,6 +25,16 @@ TEST(PlacementCountTest, KeepsTheOrderOfALaneAndGridlockedPieces) {
   EXPECT_EQ(count_placements(puzzle, kLargeStateBudget), 6);
 }
 
+TEST(PlacementCountTest, CountsOneParityOfNumberedTiles) {
+  const auto count_tiles = [](const std::string& start) {
+    return count_placements(parse_test_puzzle("distinct = true\nstart = " + start).puzzle,
+                            kLargeStateBudget);
+  };
+  EXPECT_EQ(count_tiles("['123', '45.']"), 360);
+  EXPECT_EQ(count_tiles("['123', '4..']"), 360);
+  EXPECT_GE(count_tiles("['12.']"), 3);
+}
+
 TEST(PlacementCountTest, IsAnUpperBoundOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     const Puzzle puzzle = generate_random_puzzle(seed, BoardSize::kSmall);
