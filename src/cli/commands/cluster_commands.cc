@@ -270,6 +270,7 @@ ExitStatus run_cluster_restart(const Options& options) {
   bool is_incompatible = has_incompatible_node(statuses, /*ignores_minority=*/is_partial);
   // Every node gets the directory's credentials, also with --id.
   require_current_node_list(cluster, *launcher, statuses);
+  launcher->require_current_credentials(cluster.config.list_ids());
   if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
     validate_credentials(cluster);

@@ -23,7 +23,9 @@ constexpr const char* kNextTokenName = "main.next";
 void require_reloadable_nodes(const ManagedCluster& cluster) {
   // SIGHUP ends a node of an earlier release.
   require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
-  require_current_node_list(cluster, *create_launcher(cluster), probe_all_nodes(cluster.config));
+  const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  require_current_node_list(cluster, *launcher, probe_all_nodes(cluster.config));
+  launcher->require_current_credentials(cluster.config.list_ids());
   record_running_nodes(cluster);
 }
 

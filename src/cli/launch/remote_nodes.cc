@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/launch/credential_history.h"
 #include "cli/launch/data_directories.h"
 #include "cli/launch/node_processes.h"
 #include "cli/process.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr std::string_view kListingPrefix = "neroli-node";
 constexpr std::string_view kStorePrefix = "neroli-store";
 constexpr std::string_view kOtherFilesPrefix = "neroli-other";
+constexpr std::string_view kCredentialPrefix = "neroli-credentials";
 constexpr std::string_view kMarkerPrefix = "neroli-marker";
 
 // Prints kStorePrefix/ID for a job store in the node's data directory, and kOtherFilesPrefix/ID/
@@ -73,6 +75,7 @@ std::string format_identity_test(const std::filesystem::path& directory, std::ui
 }
 
 // An epoch marker, and a marker of use in the host's own subdirectory, is kMarkerPrefix/NAME.
+// The digest of its credentials follows kCredentialPrefix/.
 // Each further line is kListingPrefix/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if
 // either identity file or the process's environment names the cluster, and else `other` or `none`.
 // A node can have several equal lines.
@@ -81,6 +84,7 @@ std::string format_listing_script(const std::string& remote_directory, const std
   return fmt::format(
       R"({6}test -e {0} || exit 0; cd -- {0}; for file in */resize-{5}-* {3}/{9}*; do )"
       R"(test ! -e "$file" || printf '\n{7}/%s\n' "${{file#*/}}"; done; )"
+      R"sh(printf '\n{10}/%s\n' "$(tail -n 1 -- {3}/{11} 2>/dev/null)"; )sh"
       R"(for node in */node-*; do case $node in *.pid|*.log) node=${{node%.*}};; esac; )"
       R"(case $node in {8}*) data=$node;; esac; )"
       R"(pid=0; store=0; owner=none; )"
@@ -104,7 +108,8 @@ std::string format_listing_script(const std::string& remote_directory, const std
       quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
       format_cluster_id(config.cluster_id),
       format_store_listing(remote_directory + "/" + host, config, node_ids), kMarkerPrefix,
-      format_data_directory_cases(config, node_ids), kUseMarkerPrefix);
+      format_data_directory_cases(config, node_ids), kUseMarkerPrefix, kCredentialPrefix,
+      kCredentialHistoryFileName);
 }
 
 // Each argument is PROCESS_ID/HOST/node-ID.pid, or PROCESS_ID/ for an orphan. The last thread of a
@@ -159,6 +164,7 @@ RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory,
         if (has_service_store(names, cluster_id)) service_ids_.insert(static_cast<NodeId>(*id));
       }
     }
+    if (fields.size() == 2 && fields[0] == kCredentialPrefix) credential_digest_ = fields[1];
     if (fields.size() == 2 && fields[0] == kMarkerPrefix) {
       marker_epoch_ = std::max(marker_epoch_, parse_marker_epoch(fields[1], cluster_id));
       // Nothing else shows a stopped cluster whose data directories are elsewhere.

@@ -64,6 +64,9 @@ class RemoteNodes {
   // Returns the highest epoch of the cluster's epoch markers, or 0.
   [[nodiscard]] std::uint32_t get_marker_epoch() const { return marker_epoch_; }
 
+  // Returns the last line of the host's credential history, or "".
+  [[nodiscard]] const std::string& get_credential_digest() const { return credential_digest_; }
+
   // Returns the node under the host's own name, or else under a previous one, or null. Throws
   // HostError if several previous names have it.
   [[nodiscard]] const RemoteNode* find_node(NodeId node_id) const;
@@ -79,6 +82,7 @@ class RemoteNodes {
   std::vector<RemoteNode> nodes_;
   std::set<NodeId> stored_ids_;  // These have a job store in their `data_dir`.
   std::set<NodeId> service_ids_;
+  std::string credential_digest_;
   std::uint32_t marker_epoch_ = 0;
   bool has_other_cluster_ = false;
 };

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "cli/launch/credential_history.h"
 #include "cli/launch/data_directories.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/remote_nodes.h"
@@ -88,7 +89,25 @@ class SshLauncher final : public NodeLauncher {
     return epoch;
   }
 
+  void require_current_credentials(std::span<const NodeId> node_ids) override {
+    const std::vector<std::string> digests = update_credential_history(cluster_);
+    std::set<std::string> newer_hosts;
+    visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      const std::string& digest = nodes.remote_nodes.get_credential_digest();
+      if (digest.empty() || nodes.remote_nodes.has_other_cluster()) return;
+      const std::lock_guard lock(mutex_);
+      if (std::ranges::count(digests, digest) == 0) newer_hosts.insert(nodes.host);
+    });
+    if (newer_hosts.empty()) return;
+    throw InputError(fmt::format(
+        "another directory has changed the credentials, and this command would undo that: copy "
+        "its credential files and {} here, or those in {}:{}/{}",
+        kCredentialHistoryFileName, *newer_hosts.begin(), get_remote_directory(),
+        *newer_hosts.begin()));
+  }
+
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
+    require_current_credentials(node_ids);
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
     LaunchSettings remote_settings;
@@ -232,13 +251,11 @@ class SshLauncher final : public NodeLauncher {
     const std::filesystem::path program = get_executable_path();
     add_file(program.parent_path(), program.filename(), "neroli");
     const ClusterConfig& config = cluster_.config;
-    std::set<std::filesystem::path> names = {kClusterConfigFileName};
+    update_credential_history(cluster_);
+    std::set<std::filesystem::path> names = {kClusterConfigFileName, kCredentialHistoryFileName};
     if (const std::uint32_t epoch = read_marker_epoch(cluster_.directory, config.cluster_id))
       names.insert(format_epoch_marker_name(config.cluster_id, epoch));
-    for (const std::filesystem::path& path :
-         {config.secret_file, config.token_file, get_client_tokens_path(config),
-          config.http_certificate_file, config.http_key_file, config.http_ca_file}) {
-      if (!cluster_.contains_file(path)) continue;
+    for (const std::filesystem::path& path : list_credential_files(cluster_)) {
       const std::filesystem::path name =
           path.lexically_normal().lexically_relative(cluster_.directory);
       if (std::filesystem::exists(path)) {
