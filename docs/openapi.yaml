@@ -959,6 +959,7 @@ components:
             depth: {type: integer, format: int64}
             positions_so_far: {type: integer, format: int64}
             node_count: {type: integer}
+            replayed_depth: {type: integer, format: int64, description: Only while a recovery repeats lost work.}
             unfinished_histogram: {$ref: "#/components/schemas/Histogram"}
             unfinished_distance_histogram: {$ref: "#/components/schemas/Histogram"}
             elapsed_seconds:

@@ -72,7 +72,7 @@ describes the current release.
 | [Peer health](peer-health.md) | When is a silent node dead? |
 | [Timeout backoff](timeout-backoff.md) | How does a search advance on a congested network? |
 | [Promise check](promise-check-0.4.0.md) | Do recorded histories under faults keep the promises? |
-| [Replay](replay.md) | How does a failure cost only what it lost? |
+| [Replay](replay.md), [at width](replay-at-width.md) | How does a failure cost only what it lost? |
 | [Streamed replay](streamed-replay.md), [rented workers](rented-workers.md) | Which recovery is cheapest, and where do copies survive? |
 | [Draining](draining.md) | How does a member leave without a pause, and which ones should? |
 | [Leaving within a step](leaving-within-a-step.md), [sequential spill](sequential-spill.md) | What if a depth takes minutes, or exceeds the memory and the disk? |

@@ -14,8 +14,7 @@ That alone only moved the bug to other pairs: the tester's control, which stops 
 `distribute_pieces` gave them all to slot 0, and prefixes are too uneven for equal pieces. Each member now keeps samples of the conversion's input in memory, and adds
 them to a replay that crosses it. In the simulator, the loss of both copies then costs 1.3 times the search so far on seven of nine machines, instead of over 10 minutes.
 
-**Still open.** Such a replay takes no returning node. Without those samples after a restart, or without the units' history on a new driver, one member can still get the early steps.
-The replay's planner must end both.
+**What remained,** until [a later fix](replay-on-one-member.md) replaced those samples: such a replay takes no returning node. Without those samples after a restart, or without the units' history on a new driver, one member can still get the early steps.
 
 **Cost.** A node's disk holds up to 512 MiB of old output entries beside the newer ones.
 

@@ -48,6 +48,7 @@ Json encode_progress(const SearchProgress& progress) {
     object["estimated_disk_bytes"] = encode_estimated_count(peak->disk_bytes);
   }
   if (!progress.capacity_warning.empty()) object["capacity_warning"] = progress.capacity_warning;
+  if (progress.replayed_depth) object["replayed_depth"] = *progress.replayed_depth;
   if (!progress.distance_histogram.empty()) {
     object["unfinished_distance_histogram"] = progress.distance_histogram;
   }

@@ -171,6 +171,8 @@ std::string format_remaining_time(const Json& progress) {
 
 std::string format_progress(const Json& progress) {
   std::string text = format_remaining_time(progress);
+  if (const auto depth = progress.find("replayed_depth"); depth != progress.end())
+    text += fmt::format("replaying lost work of depth {}, ", depth->get<std::uint64_t>());
   if (const auto distances = progress.find("unfinished_distance_histogram");
       distances != progress.end()) {
     return text + fmt::format("hardest start: at least {} moves", distances->size() - 1);

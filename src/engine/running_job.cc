@@ -49,6 +49,7 @@ SearchProgress RunningJob::get_search_progress() const {
   if (!earlier_progress_) return current;
   SearchProgress progress = *earlier_progress_;
   progress.node_count = current.node_count;
+  progress.replayed_depth = current.replayed_depth;
   progress.waiting_reason = std::move(current.waiting_reason);
   progress.elapsed_seconds += current.elapsed_seconds;
   progress.idle_seconds += current.idle_seconds;

@@ -212,6 +212,7 @@ void encode_progress(const SearchProgress& progress, stored::Progress& encoded) 
     encoded.set_estimated_disk_bytes(progress.estimated_peak->disk_bytes);
   }
   encoded.set_capacity_warning(progress.capacity_warning);
+  if (progress.replayed_depth) encoded.set_replayed_depth(*progress.replayed_depth);
 }
 
 SearchProgress decode_progress(const stored::Progress& encoded) {
@@ -234,6 +235,7 @@ SearchProgress decode_progress(const stored::Progress& encoded) {
   if (encoded.has_estimated_memory_bytes())
     progress.estimated_peak = {encoded.estimated_memory_bytes(), encoded.estimated_disk_bytes()};
   progress.capacity_warning = encoded.capacity_warning();
+  if (encoded.has_replayed_depth()) progress.replayed_depth = encoded.replayed_depth();
   return progress;
 }
 
@@ -243,6 +245,7 @@ void set_last_progress(const SearchProgress& progress, stored::JobRecord& fields
   stored::Progress& encoded = *fields.mutable_last_progress();
   encode_progress(progress, encoded);
   encoded.clear_waiting_reason();
+  encoded.clear_replayed_depth();
   encoded.clear_estimated_remaining_seconds();
 }
 

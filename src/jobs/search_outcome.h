@@ -76,6 +76,7 @@ struct SearchProgress {
   StorageSize capacity = {};       // Likewise.
   std::optional<StorageSize> estimated_peak = std::nullopt;
   std::string capacity_warning = {};
+  std::optional<std::uint64_t> replayed_depth = std::nullopt;  // While a recovery repeats one.
 
   // Keeps what a search that has started again knew before. Its own counts win once it has any.
   void add_earlier_progress(const SearchProgress& earlier) {

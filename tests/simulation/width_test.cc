@@ -29,5 +29,18 @@ TEST(WidthTest, MachinesWithMuchStealTimeJoinOnlyOnceItHasEnded) {
   EXPECT_FALSE(has_searched(simulator, 2));
 }
 
+TEST(WidthTest, MachinesWithMuchStealTimeGetNoLostRangesForHoldingCopies) {
+  LargeJob job(create_long_job_scenario(16, 1), get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  for (const NodeId node_id : {2, 9}) simulator.get_environment(node_id).steal_percent = 60;
+  job.submit_job(0);
+  job.wait_for_depth(0, 2 * kFaultDepth);
+  simulator.power_off_node(10);  // Node 2 holds its copies.
+  const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+  EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+  EXPECT_EQ(outcome.statistics.recoveries, 1);
+  for (const NodeId node_id : {2, 9}) EXPECT_FALSE(has_searched(simulator, node_id)) << node_id;
+}
+
 }  // namespace
 }  // namespace neroli::simulation

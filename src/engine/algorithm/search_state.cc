@@ -292,7 +292,7 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   wire::SearchState earlier;
   earlier.set_is_replay(true);
   earlier.set_step(step);
-  earlier.set_depth(span.first_depth() + step - span.first_step());
+  earlier.set_depth(get_step_depth(state, step));
   earlier.set_action(span.action());
   // Another node could choose another first representation.
   const bool is_start = span.action() == wire::ROUND_ACTION_START;

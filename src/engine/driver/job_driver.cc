@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/protocol/search_history.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli {
@@ -70,6 +71,9 @@ SearchProgress JobDriver::get_progress() const {
   SearchProgress progress = describe_progress(state_);
   progress.add_earlier_progress(progress_before_restart_);
   progress.node_count = width_;
+  if (const auto step = attempt_ ? attempt_->member->get_replayed_step() : std::nullopt;
+      step && attempt_->has_replayed_steps)
+    progress.replayed_depth = get_step_depth(state_, *step);
   if (attempt_) progress.capacity = attempt_->selector->sum_capacities();
   const Duration round_time =
       std::max(search_time_.get_round_total(), get_reported_search_time(state_));
@@ -81,6 +85,17 @@ SearchProgress JobDriver::get_progress() const {
   if (attempt_ && attempt_->member->is_waiting_for_admission())
     progress.waiting_reason = kAdmissionReason;
   return progress;
+}
+
+// A successor has no state until it has planned the replay.
+void JobDriver::adopt_progress(const wire::SearchState& state) {
+  if (state_.members_size() > 0 || state.step() == 0 ||
+      state.job_digest() != compute_job_digest(attempt_->member->get_invite()))
+    return;
+  SearchProgress progress = describe_progress(state);
+  if (!progress_before_restart_.is_behind(progress)) return;
+  width_ = progress.node_count;
+  progress_before_restart_ = std::move(progress);
 }
 
 void JobDriver::begin_attempt(bool is_recovery) {
@@ -113,6 +128,8 @@ void JobDriver::begin_attempt(bool is_recovery) {
     return;
   }
   if (is_recovery) {
+    for (const EntryPointer& entry : node_.get_job(request_.job_id)->log->list_entries())
+      adopt_progress(entry->header.state());
     invite_first_members();
   } else {
     // A log keeps the snapshot of the highest epoch, which must not be an abandoned search's.
@@ -161,7 +178,7 @@ wire::RoundSummary JobDriver::take_directives() {
 
 void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                              Duration elapsed) {
-  width_ = std::max(summary.busy_microseconds_size(), 1);
+  if (!attempt_->is_replaying) width_ = std::max(summary.busy_microseconds_size(), 1);
   if (std::cmp_greater(width_, state.width())) {
     attempt_->narrowing_end_round = state.round() + 2;
     attempt_->narrowing_end_time = environment_.clock->get_time() + tuning_.silence_timeout;
@@ -185,6 +202,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   known_epoch_ = state.epoch();
   is_waiting_for_tables_ = false;
   if (std::exchange(attempt_->is_replaying, false)) {
+    attempt_->return_monitor = nullptr;
     attempt_->leave_time.reset();
     attempt_->may_need_draining_nodes = true;
     release_draining_nodes();

@@ -17,6 +17,7 @@
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
 #include "engine/driver/remote_time_monitor.h"
+#include "engine/driver/return_monitor.h"
 #include "engine/driver/round_cost_meter.h"
 #include "engine/driver/search_time.h"
 #include "engine/driver/share_tracker.h"
@@ -74,6 +75,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<MemberSelector> selector;
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     std::shared_ptr<StepMonitor> step_monitor;
+    std::shared_ptr<ReturnMonitor> return_monitor;           // While it replays steps.
     std::shared_ptr<RemoteTimeMonitor> remote_time_monitor;  // Only under a time limit.
     std::set<NodeId> retired_ids;                            // Until their release.
     bool is_releasing = false;  // A query about removed members is in flight.
@@ -113,6 +115,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   template <typename Callback>
   auto bind_to_attempt(Callback callback);
 
+  // Reports the progress of `state`, a logged one, while this driver has none of its own.
+  void adopt_progress(const wire::SearchState& state);
   void begin_attempt(bool is_recovery);
   void end_attempt();
   void plan_resumption(MemberSelection selection);
@@ -152,7 +156,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void unpark_search();
   // Tells the AdmissionQueue that a large search needs no thread of its own.
   void update_claim();
-  void resume_search(RecoveryPlan plan);
+  void resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> input);
+  void start_return_monitor(const RecoveryPlan& plan, std::shared_ptr<RecoveryInput> input);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
   void send_join(const wire::SearchCall& call, std::vector<NodeId> node_ids, bool is_retry);
@@ -206,7 +211,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   std::shared_ptr<Attempt> attempt_;
   wire::SearchState state_;  // At the end of the last round.
-  // Reported after a restart at depth 0, until `state_` has a complete depth.
+  // Reported after a change of driver or a restart at depth 0, until `state_` has a complete depth.
   SearchProgress progress_before_restart_;
   std::vector<KeyWord> solution_keys_;
   std::optional<stored::OptimalSolutions> optimal_solutions_;  // With those, in an analysis.

@@ -87,6 +87,7 @@ void JobDriver::request_driver_change() {
 void JobDriver::schedule_recovery(Duration delay) {
   attempt_->has_failed = true;
   attempt_->stall_detector = nullptr;
+  attempt_->return_monitor = nullptr;
   timer_ = environment_.clock->start_timer(delay, [this] { begin_attempt(true); });
 }
 
@@ -264,6 +265,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   }
   input.lacks_node = replied_ids.size() < environment_.configuration->get_node_ids().size();
   input.has_quorum = environment_.configuration->is_quorum(replied_ids);
+  adopt_progress(find_newest_state(input));
   if (update_invitation_terms(input)) return schedule_recovery({});
   const RecoverySituation situation = describe_situation(input);
   RecoveryDecision decision = decide_recovery(situation);
@@ -280,14 +282,16 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   input.is_driver_idle = attempt_->is_driver_idle = situation.can_driver_idle;
   if (input.is_driver_idle) schedule_storage_retry();
   const auto plan = std::make_shared<RecoveryPlan>();
+  const auto shared_input = std::make_shared<RecoveryInput>(std::move(input));
   environment_.compute_executor->submit_short_work(
-      [plan, input = std::move(input), node = node_.get_resources()]() mutable {
-        *plan = plan_recovery(std::exchange(input, {}), node);
+      [plan, shared_input, node = node_.get_resources()] {
+        *plan = plan_recovery(*shared_input, node);
       },
-      bind_to_attempt([this, plan] { resume_search(std::move(*plan)); }));
+      bind_to_attempt(
+          [this, plan, shared_input] { resume_search(std::move(*plan), shared_input); }));
 }
 
-void JobDriver::resume_search(RecoveryPlan plan) {
+void JobDriver::resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> input) {
   if (attempt_->omits_outputs && !plan.is_handover) return schedule_recovery({});
   if (environment_.clock->get_time() - outage_start_time_.value() < plan.max_delay) {
     record_probe("engine.wait_for_holders");
@@ -325,6 +329,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
       2 * plan.join->replay().member_count() < plan.join->replay().previous_width())
     add_sum(*state.mutable_counters(), kMassLossCounter, 1);
   state_ = state;
+  width_ = state.width();
   representation_ = static_cast<RepresentationKind>(state.representation_kind());
   attempt_->is_replaying = true;
   attempt_->holder_count = state.members_size();
@@ -343,8 +348,27 @@ void JobDriver::resume_search(RecoveryPlan plan) {
       "depths",
       request_.job_id, state.depth(), replay.member_count(), replay.replay_width(),
       100 * plan.replayed_share, replay.steps_size() - 1);
+  if (attempt_->has_replayed_steps) start_return_monitor(plan, std::move(input));
   start_replay(*plan.join);
   update_demand();
+}
+
+void JobDriver::start_return_monitor(const RecoveryPlan& plan,
+                                     std::shared_ptr<RecoveryInput> input) {
+  const auto end_attempt = [this](const std::vector<NodeId>& returned_ids) {
+    record_probe("engine.plan_replay_again");
+    spdlog::info("job {}: nodes [{}] have returned, and shorten the replay", request_.job_id,
+                 fmt::join(returned_ids, " "));
+    attempt_->member->fail_attempt(create_handover_failure(environment_.node_id));
+  };
+  attempt_->return_monitor = std::make_shared<ReturnMonitor>(
+      node_, attempt_->selector, std::move(input), plan,
+      ReturnMonitor::Callbacks{
+          .list_reachable_nodes = [this] { return list_reachable_nodes(); },
+          .list_usable_nodes = [this] { return select_machines(); },
+          .get_replayed_step = [this] { return attempt_->member->get_replayed_step().value_or(0); },
+          .end_attempt = bind_to_attempt(end_attempt)});
+  attempt_->return_monitor->schedule_check();
 }
 
 void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
@@ -360,6 +384,7 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   own_id.set_boot_id(environment_.boot_id);
   progress_before_restart_ = get_progress();
   state_ = std::move(state);
+  width_ = 1;
   leaving_ids_.clear();
   start_monitors();
   attempt_->member->start_search(state_);

@@ -211,6 +211,12 @@ void JobDriver::invite_missing_nodes() {
   }
   attempt_->selector->invite_missing_members(
       node_ids, state_, bind_to_attempt([this](const MemberSelection& selection) {
+        if (!has_spilled(state_) &&
+            !join_policy_.is_join_repaid(state_.members_size(), selection.members.size())) {
+          for (const wire::MemberId& member : selection.members)
+            attempt_->selector->remove_member(member.node_id());
+          return;
+        }
         record_probe("engine.add_members");
         attempt_->directives.mutable_added_members()->Add(selection.members.begin(),
                                                           selection.members.end());

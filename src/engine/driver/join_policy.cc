@@ -6,6 +6,7 @@
 
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/unit_balancer.h"
+#include "engine/driver/snapshot_schedule.h"
 #include "runtime/roster.h"
 
 namespace neroli {
@@ -114,6 +115,12 @@ std::size_t JoinPolicy::count_joining_workers(std::size_t member_count,
   const bool is_repaid = kEfficiency * new_share * estimate_remaining_seconds() >=
                          moved_share * estimate_setup_seconds(width);
   return is_repaid ? width - member_count : 0;
+}
+
+bool JoinPolicy::is_join_repaid(std::size_t member_count, std::size_t new_count) const {
+  if (is_significant_share(new_count, member_count, tuning_)) return true;
+  return kEfficiency * static_cast<double>(new_count) * estimate_remaining_seconds() >=
+         table_seconds_;
 }
 
 std::uint32_t JoinPolicy::count_repaying_machines() const {

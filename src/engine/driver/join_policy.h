@@ -10,7 +10,7 @@
 
 namespace neroli {
 
-// Estimates how many further workers would shorten a search by more than their set-up and their
+// Estimates how many further machines would shorten a search by more than their set-up and their
 // likely loss cost it. Lives as long as its driver, and performs no I/O. See
 // journal/rented-workers.md.
 class JoinPolicy {
@@ -27,6 +27,9 @@ class JoinPolicy {
   // Returns how many of `candidate_count` workers should join `member_count` machines.
   [[nodiscard]] std::size_t count_joining_workers(std::size_t member_count,
                                                   std::size_t candidate_count) const;
+  // Returns false if `new_count` machines, a small addition to `member_count`, would save less time
+  // than all members wait for their tables.
+  [[nodiscard]] bool is_join_repaid(std::size_t member_count, std::size_t new_count) const;
   // Returns the number of machines that are worth starting for this search, at least 1.
   [[nodiscard]] std::uint32_t count_repaying_machines() const;
 

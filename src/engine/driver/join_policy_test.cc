@@ -67,6 +67,14 @@ TEST_F(JoinPolicyTest, EndingSearchTakesOnlyWorkersThatRepayTheirTables) {
   EXPECT_EQ(policy_.count_joining_workers(0, 3), 3) << "the search has no other machine";
 }
 
+TEST_F(JoinPolicyTest, FewMachinesReturnToAWideSearchOnlyIfTheyRepayTheirTables) {
+  run_rounds(20, 1s, 0.95);
+  EXPECT_TRUE(policy_.is_join_repaid(400, 5));
+  run_rounds(20, 100ms, 0.95);
+  EXPECT_FALSE(policy_.is_join_repaid(400, 5));
+  EXPECT_TRUE(policy_.is_join_repaid(40, 1)) << "a large share also holds copies and logs";
+}
+
 TEST_F(JoinPolicyTest, ShortLivedWorkersJoinOnlyOnceTheLossesHaveEnded) {
   for (int index = 0; index < 3; ++index) {
     run_rounds(5, 200ms);

@@ -24,6 +24,12 @@ void parse_replies(const GatherReplies& replies, MemberSelection& selection) {
   }
 }
 
+// Returns the last step of the entries that the node has written itself.
+std::optional<std::uint64_t> find_last_own_step(const wire::InviteReply& reply) {
+  const auto entry = std::ranges::find(reply.entries(), false, &wire::EntryHeader::is_copy);
+  return entry == reply.entries().end() ? std::nullopt : std::optional(entry->step());
+}
+
 }  // namespace
 
 MemberSelector::MemberSelector(SearchNode& node, ExclusionList& exclusions,
@@ -49,6 +55,20 @@ void MemberSelector::invite_first_members(std::vector<NodeId> node_ids,
                    .requires_entries = requires_entries,
                    .lists_entries = true,
                    .checks_links = checks_links,
+                   .completion = std::move(completion)});
+}
+
+void MemberSelector::invite_returned_nodes(std::vector<NodeId> node_ids,
+                                           std::vector<NodeId> member_ids,
+                                           const std::vector<NodeId>& usable_ids,
+                                           Completion completion) {
+  std::set<NodeId> unusable_ids(node_ids.begin(), node_ids.end());
+  for (const NodeId node_id : usable_ids) unusable_ids.erase(node_id);
+  send_invitation({.node_ids = std::move(node_ids),
+                   .member_ids = std::move(member_ids),
+                   .unusable_ids = std::move(unusable_ids),
+                   .lists_entries = true,
+                   .checks_links = true,
                    .completion = std::move(completion)});
 }
 
@@ -155,16 +175,22 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
   invitation.completion(std::move(invitation.selection));
 }
 
-// A node with log entries would have to hand them over, which prolongs a recovery.
+// A node with ranges would have to hand them over, which prolongs a recovery. Most others hold a
+// copy, or the log from before their retirement, and are only sources.
 void MemberSelector::omit_paused_machines(Invitation& invitation) {
   std::map<NodeId, std::uint32_t> steal_percents;
   for (const auto& [node_id, reply] : invitation.selection.replies)
     steal_percents[node_id] = reply.steal_percent();
   std::set<NodeId> omitted_ids = steal_filter_.select_omitted_nodes(
       steal_percents, invitation.member_ids.size(), environment_.roster->get_size());
+  std::uint64_t newest_step = 0;
+  for (const auto& [node_id, reply] : invitation.selection.replies)
+    newest_step = std::max(newest_step, find_last_own_step(reply).value_or(0));
   std::erase_if(omitted_ids, [&](NodeId node_id) {
-    return node_id == environment_.node_id ||
-           !invitation.selection.replies.at(node_id).entries().empty();
+    const std::optional<std::uint64_t> step =
+        find_last_own_step(invitation.selection.replies.at(node_id));
+    // A failure can find a member one step behind the others.
+    return node_id == environment_.node_id || (step && *step + 1 >= newest_step);
   });
   for (const NodeId node_id : omitted_ids) {
     record_probe("engine.omit_paused_machine");

@@ -46,6 +46,11 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
                               const Completion& completion);
 
+  // Checks the links of `node_ids` with `member_ids`, which are by slot, and lists their entries.
+  // Selects them as invite_first_members would, but for a later attempt.
+  void invite_returned_nodes(std::vector<NodeId> node_ids, std::vector<NodeId> member_ids,
+                             const std::vector<NodeId>& usable_ids, Completion completion);
+
   // Lets invite_missing_members invite a node that has left the attempt.
   void remove_member(NodeId node_id) {
     added_node_ids_.erase(node_id);

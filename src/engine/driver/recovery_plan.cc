@@ -23,8 +23,6 @@
 namespace neroli {
 namespace {
 
-// The sum of kRoleLoads over the keys that one position causes.
-constexpr std::uint64_t kLoadPerPosition = 12;
 constexpr Duration kMaxPowerLossDelay = std::chrono::seconds(60);
 constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
 constexpr Duration kMaxRestartDelay = std::chrono::milliseconds(300);
@@ -82,9 +80,20 @@ void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
                             .thread_count = static_cast<std::uint32_t>(node.memory.thread_count)},
                            node.tuning));
   };
-  // The lost steps can be far wider than the open one.
-  const std::uint32_t replay_width =
-      find_width(replay.replayed_load / kLoadPerPosition / plan.steps_size());
+  const std::uint64_t representation_id = state.representation_id();
+  partition_sourceless_steps(
+      state,
+      input.units.has_units(representation_id) ? std::optional(representation_id) : std::nullopt,
+      [&](std::uint64_t load) { return find_width(load / kLoadPerPosition); }, replay);
+  // The other lost steps share one width, and can be far wider than the open one.
+  std::uint64_t load = 0;
+  std::uint64_t step_count = 0;
+  for (int index = 0; index < plan.steps_size(); ++index) {
+    if (plan.steps(index).width() > 0) continue;
+    load += replay.replayed_loads[index];
+    ++step_count;
+  }
+  const std::uint32_t replay_width = find_width(load / kLoadPerPosition / step_count);
   // Widening by the ordinary rounds takes three of them, which repeated failures may not leave.
   const bool uses_all = find_width(get_frontier_size(state)) == plan.member_count() &&
                         plan.member_count() <= 2 * state.width();
@@ -150,7 +159,12 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   if (newest.node_checkpoint_step() <= state.step())
     state.set_node_checkpoint_step(
         std::max(state.node_checkpoint_step(), newest.node_checkpoint_step()));
-  bool is_due = is_significant_share(input.draining_node_count, state.width(), node.tuning);
+  const auto is_leaving = [&](const wire::SnapshotSource& source) {
+    return !source.is_copy() && source.holder() >= replay.plan.member_count();
+  };
+  bool is_due =
+      is_significant_share(std::ranges::count_if(replay.plan.steps(0).snapshots(), is_leaving),
+                           state.width(), node.tuning);
   if (!plan.is_handover) {
     // Its parts can all lack their copies, so it must not replace the confirmed one yet.
     if (replay.has_confirmed_checkpoint && replay.checkpoint_step > state.checkpoint_step()) {
@@ -186,16 +200,16 @@ Duration get_elapsed_time(const wire::SearchState& state) {
   return std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter));
 }
 
-// No node can join during a replay. After a power loss, the others return soon, with their logs.
-// Otherwise they may never return, and workers rarely do.
+// A replay that a return ends has been in vain. After a power loss, the others return soon, with
+// their logs. Otherwise they may never return, and workers rarely do.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
                           double replayed_share) {
-  const auto replay_time = std::chrono::round<Duration>(get_elapsed_time(state) * replayed_share);
+  const auto delay = std::chrono::round<Duration>(get_elapsed_time(state) * replayed_share / 4);
   const std::size_t width = state.width();
   if (have_all_restarted(input.replies) && input.members.size() < width)
-    return std::min(replay_time, kMaxPowerLossDelay);
+    return std::min(delay, kMaxPowerLossDelay);
   return input.lacks_node && 3 * input.members.size() < 2 * width
-             ? std::min(replay_time / 4, kMaxMassLossDelay)
+             ? std::min(delay, kMaxMassLossDelay)
              : Duration();
 }
 
@@ -249,6 +263,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   const double holder_count = replay.plan.steps(0).snapshots_size();
   const bool replays = replay.plan.steps_size() > 1;
   plan.replayed_share = compute_replayed_share(replay);
+  plan.durations = estimate_durations(replay, node.tuning);
   // Beside a replay of most of the work, an estimate could count more than one whole search.
   const bool estimates_lost_work =
       replays && !follows_planned_end(input, plan.epoch) && plan.replayed_share < 0.5;

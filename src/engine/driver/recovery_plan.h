@@ -9,6 +9,7 @@
 #include "engine/driver/rejected_steps.h"
 #include "engine/log/entry_listing.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/replay/replay_plan.h"
 #include "engine/replay/unit_history.h"
 #include "engine/resources/attempt_context.h"
 
@@ -45,6 +46,7 @@ struct RecoveryPlan {
   std::uint64_t epoch = 0;
   std::set<BootId> evacuating_boot_ids;  // Of the stopping members, if `join` is an evacuation.
   double replayed_share = 0;             // Of the work so far.
+  ReplayDurations durations;
   // How long the return of the missing nodes is worth waiting for.
   Duration max_delay{};
 };

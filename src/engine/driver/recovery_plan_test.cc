@@ -82,24 +82,31 @@ TEST(RecoveryPlanTest, RollbackToAReplacedCheckpointRequestsANewOne) {
   }
 }
 
-// Half of the narrow open step is lost, and no output entry precedes the step before it.
+// Half of the narrow open step is lost, and output entries remain of the two steps before it.
 TEST(RecoveryPlanTest, ReplayOfWideStepsUsesMoreMembersThanTheOpenStep) {
   const auto snapshot = create_snapshot_of_epoch(0, 9, wire::SUSPENSION_NONE);
   *snapshot->header.mutable_covered() = encode_intervals({{0, 99}});
   snapshot->header.mutable_state()->set_width(2);
-  const auto output = std::make_shared<LogEntry>(LogEntry{
-      create_entry_header(wire::ENTRY_KIND_OUTPUT, snapshot->header.state(), 0, 0, {{0, 99}})});
-  output->header.set_step(8);
-  output->header.set_total_load(std::uint64_t{1} << 40);
+  EntryList entries{snapshot};
+  for (const std::uint64_t step : {8, 7}) {
+    wire::EntryHeader output =
+        create_entry_header(wire::ENTRY_KIND_OUTPUT, snapshot->header.state(), 0, 0, {{0, 99}});
+    output.set_step(step);
+    output.set_total_load(std::uint64_t{1} << 40);
+    entries.push_back(std::make_shared<LogEntry>(LogEntry{output}));
+  }
   RecoveryInput input{.replies = {}, .members = {}, .job_digest = compute_job_digest({})};
   for (NodeId node_id = 0; node_id < 4; ++node_id) {
     input.members.emplace_back().set_node_id(node_id);
     input.replies[node_id].set_capacity_bytes(std::uint64_t{1} << 30);
   }
-  encode_listing({snapshot, output}, input.job_digest, input.replies[0]);
+  encode_listing(entries, input.job_digest, input.replies[0]);
   NodeResources node;
   node.memory.thread_count = 1;
-  EXPECT_EQ(plan_recovery(input, node).join.value().replay().replay_width(), 4);
+  const wire::ReplayPlan plan = plan_recovery(input, node).join.value().replay();
+  EXPECT_EQ(plan.replay_width(), 4);
+  EXPECT_EQ(plan.steps(1).width(), 0) << "step 8 has sources";
+  EXPECT_EQ(plan.steps(2).width(), 4);
 }
 
 TEST(RecoveryPlanTest, SuspendedStateOfAnEarlierAttemptHasNoPrecedence) {

@@ -291,7 +291,6 @@ void AttemptMember::install_join(const wire::Join& join) {
     return;
   }
   replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries),
-                                          job_->conversion_samples,
                                           /*can_spill=*/!counters_.storage_failures.last);
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
   for (const auto& [boot_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
@@ -471,8 +470,6 @@ void AttemptMember::keep_snapshot() {
   std::optional<LogEntry> snapshot;
   if (state.members_size() > 1 || state.suspension() != wire::SUSPENSION_NONE)
     snapshot = table_->create_snapshot();
-  if (snapshot && state.action() == wire::ROUND_ACTION_CONVERT && !is_reversion(state))
-    job_->conversion_samples = sample_conversion_input(snapshot->content.runs);
   snapshot ? log_.keep_snapshot(std::move(*snapshot)) : log_.remove_kept_snapshots();
 }
 

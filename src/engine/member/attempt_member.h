@@ -48,7 +48,6 @@ struct MemberJob {
   BootId cache_driver_boot_id = 0;  // Of the last attempt that has begun a round.
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
   UnitHistory units = {};
-  wire::LoadSamples conversion_samples = {};  // From sample_conversion_input.
   Duration last_round_time{};
   // Of the last invitation, until its member starts. They keep their runs and files, and an attempt
   // whose driver hands the job over never ends on the invited nodes.
@@ -119,6 +118,10 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
+  // Returns the step that this member's replay runs or prepares, or nothing outside a replay.
+  [[nodiscard]] std::optional<std::uint64_t> get_replayed_step() const {
+    return replay_ ? std::optional(replay_->get_current_step()) : std::nullopt;
+  }
   // Returns true while the exit of the leaving nodes of `query` would fail this member.
   [[nodiscard]] bool needs_draining_nodes(const wire::QueryActivity& query) const;
   // Returns true if a handover waits for tasks of this member, and none has ended for `duration`.

@@ -41,6 +41,11 @@ const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64
       std::ranges::upper_bound(state.step_spans(), step, {}, &wire::StepSpan::first_step));
 }
 
+std::uint64_t get_step_depth(const wire::SearchState& state, std::uint64_t step) {
+  const wire::StepSpan& span = find_step_span(state, step);
+  return span.first_depth() + step - span.first_step();
+}
+
 std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step) {
   return find_step_span(state, step).history_id();
 }

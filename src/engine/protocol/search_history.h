@@ -14,6 +14,9 @@ namespace neroli {
 // Precondition: `state` comes from create_initial_state.
 const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step);
 
+// Returns the depth that `step` completes.
+std::uint64_t get_step_depth(const wire::SearchState& state, std::uint64_t step);
+
 // A step after state.step counts as a part of the last span.
 std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step);
 

@@ -45,7 +45,7 @@ std::shared_ptr<const PartitionMap> build_partition_map(OwnedIntervals assignmen
   return map;
 }
 
-void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report) {
+void sample_load(std::span<const RunTable> tables, wire::RoundSummary& report) {
   std::vector<WeightedRuns> lists;
   for (const RunTable& runs : tables)
     std::ranges::copy(weight_runs(runs), std::back_inserter(lists));
@@ -60,14 +60,6 @@ void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report
   wire::LoadSamples& samples = *report.add_samples();
   samples.set_load(profile.get_load({}) / prefixes.size());
   samples.mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
-}
-
-wire::LoadSamples sample_conversion_input(const RunTable& runs) {
-  wire::RoundSummary report;
-  sample_load({runs}, report);
-  wire::LoadSamples samples = report.samples().empty() ? wire::LoadSamples() : report.samples(0);
-  samples.set_load(1);
-  return samples;
 }
 
 PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,

@@ -2,15 +2,15 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/interval_set.h"
 #include "engine/resources/run_store.h"
 
-// Who owns the prefixes of a replay. One map serves all its steps without units, so that nothing
-// migrates. It assigns many small pieces to the members round-robin, which balances each step by
-// itself.
+// Who owns the prefixes of a replay. One map serves many steps, so that nothing migrates. It
+// assigns many small pieces to the members round-robin, which balances each step by itself.
 namespace neroli {
 
 struct OwnedInterval {
@@ -27,11 +27,7 @@ void assign_intervals(const IntervalSet& intervals, const PartitionMap& map,
 std::shared_ptr<const PartitionMap> build_partition_map(OwnedIntervals assignments);
 
 // Adds samples of the load of `tables` to report.samples.
-void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report);
-
-// Returns samples that divide the steps before a conversion if no log has their input. Their load
-// is 1, so any samples of sources outweigh them.
-wire::LoadSamples sample_conversion_input(const RunTable& runs);
+void sample_load(std::span<const RunTable> tables, wire::RoundSummary& report);
 
 // Returns the map that divides the merged samples of all members among `width` slots.
 PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,

@@ -1,6 +1,7 @@
 #include "engine/replay/replay_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <map>
 #include <set>
@@ -11,6 +12,7 @@
 #include "engine/algorithm/search_phase.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
+#include "engine/balance/round_width.h"
 #include "engine/log/entry_listing.h"
 #include "engine/protocol/search_history.h"
 #include "search/runs/record_run.h"
@@ -69,11 +71,26 @@ bool has_whole_checkpoint(const ListedEntries& entries, const ListedEntries& see
   return complement_intervals(std::move(covered)).empty();
 }
 
+// Returns the mean size of the depths that `step` reads, or 0 if `state` has no count of them.
+double find_depth_size(const wire::SearchState& state, std::uint64_t step) {
+  const wire::StepSpan& span = find_step_span(state, step);
+  const auto& histogram = span.phase().kind() == wire::PHASE_KIND_GOAL_DISTANCE
+                              ? state.distance_histogram()
+                              : state.depth_histogram();
+  const auto depth = static_cast<int>(get_step_depth(state, step));
+  return (static_cast<double>(get_sum(histogram, std::max(depth - 1, 0))) +
+          static_cast<double>(
+              get_sum(histogram, std::min(depth, std::max(histogram.size(), 1) - 1)))) /
+         2;
+}
+
 class ReplayPlanner {
  public:
   ReplayPlanner(const wire::SearchState& state,
                 const std::vector<const wire::InviteReply*>& listings, std::size_t member_count)
-      : state_(state), step_load_(compute_total_load(state.expected_digests())) {
+      : state_(state),
+        step_load_(compute_total_load(state.expected_digests())),
+        depth_size_(find_depth_size(state, state.step())) {
     result_.plan.set_member_count(member_count);
     for (Slot slot = 0; slot < listings.size(); ++slot)
       readers_.emplace_back(*listings[slot], slot);
@@ -119,12 +136,24 @@ class ReplayPlanner {
     for (ListingReader& reader : readers_) reader.read_step(state_, step, entries_);
     std::uint64_t load = 0;
     for (const ListedEntry& entry : entries_) load = std::max(load, entry.header->total_load());
-    // The steps without any entry are mostly the first ones, in which the frontier grows.
-    step_load_ = load > 0 ? load : step_load_ / 8 * 7;
+    const double later_size = std::exchange(depth_size_, find_depth_size(state_, step));
+    step_load_ = load > 0 ? load : estimate_step_load(step, later_size);
     const auto is_seed = [](const ListedEntry& entry) { return entry.header->is_seed(); };
     later_seeds_ = std::exchange(seeds_, {});
     std::ranges::copy_if(entries_, std::back_inserter(seeds_), is_seed);
     std::erase_if(entries_, is_seed);
+  }
+
+  // No entry has the load of `step`. The step after it has step_load_, and depths of `later_size`.
+  [[nodiscard]] std::uint64_t estimate_step_load(std::uint64_t step, double later_size) const {
+    if (depth_size_ == 0 || later_size == 0) return step_load_ / 8 * 7;
+    const bool precedes_conversion =
+        get_input_representation_id(state_, step) == 0 &&
+        get_input_representation_id(state_, std::min(step + 1, state_.step())) != 0;
+    const double load_per_position =
+        precedes_conversion ? kLoadPerPosition : static_cast<double>(step_load_) / later_size;
+    constexpr double kMaxLoad = 1e15;  // A count of labels can be close to 2^64.
+    return static_cast<std::uint64_t>(std::min(load_per_position * depth_size_, kMaxLoad));
   }
 
   // The `executed` intervals get new trace entries, on members that stay.
@@ -221,6 +250,7 @@ class ReplayPlanner {
   ListedEntries seeds_;
   ListedEntries later_seeds_;  // Those of the step after it, which are input of the current step.
   std::uint64_t step_load_;
+  double depth_size_;                // Of the current step, from find_depth_size.
   IntervalSet missing_input_;        // Of the step after it.
   std::map<Slot, int> copy_counts_;  // By holder: those that it reads.
   IntervalDeltaCoder coder_;
@@ -239,6 +269,47 @@ std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
   return ReplayPlanner(state, listings, member_count).plan_steps(trace_steps);
 }
 
+void partition_sourceless_steps(const wire::SearchState& state,
+                                std::optional<std::uint64_t> unit_representation_id,
+                                const std::function<std::uint32_t(std::uint64_t)>& find_width,
+                                PlannedReplay& replay) {
+  // The samples of a partition's first step describe the later ones less and less.
+  constexpr std::uint64_t kMaxLoadFactor = 4;
+  constexpr std::uint64_t kMaxStepCount = 16;
+  const std::uint32_t min_width = find_width(0);
+  auto& steps = *replay.plan.mutable_steps();
+  const std::vector<IntervalSet> intervals = list_step_intervals(replay.plan);
+  const wire::ReplayStep* first = nullptr;  // Of the current partition.
+  std::uint64_t first_load = 0;
+  for (int index = steps.size() - 1; index > 0; --index) {
+    wire::ReplayStep& step = steps[index];
+    const bool is_oldest = index == steps.size() - 1;
+    const std::uint64_t representation_id = get_input_representation_id(state, step.step());
+    if (intervals[index].empty() || !step.snapshots().empty() ||
+        (!is_oldest && !steps[index + 1].outputs().empty()) ||
+        representation_id == unit_representation_id) {
+      first = nullptr;
+      continue;
+    }
+    const std::uint64_t load = replay.step_loads[state.step() - 1 - step.step()];
+    const std::uint32_t width = find_width(2 * load);
+    // With output entries, only a part of the step runs.
+    const bool differs = first == nullptr || !step.outputs().empty() ||
+                         load > kMaxLoadFactor * first_load || kMaxLoadFactor * load < first_load ||
+                         step.step() >= first->step() + kMaxStepCount ||
+                         representation_id != get_input_representation_id(state, first->step());
+    const bool stays_narrow = first != nullptr && std::max(width, first->width()) == min_width;
+    if (differs && !stays_narrow) {
+      first = &step;
+      first_load = load;
+      // The oldest step has no input to sample.
+      step.set_width(is_oldest ? min_width : width);
+      step.set_begins_partition(!is_oldest);
+    }
+    step.set_width(first->width());
+  }
+}
+
 void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay) {
   // Most of the sources are candidates, and no representation has more bytes per key.
   const std::uint64_t max_load = max_byte_count / kRecordBytesPerKey * kRoleLoads[kCandidateRole];
@@ -247,10 +318,35 @@ void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay) {
   for (int index = replay.plan.steps_size() - 1; index >= 0; --index) {
     // The open step lacks about as much input as the step before it has read.
     const std::uint64_t load = loads[index == 0 && loads.size() > 1 ? 1 : index];
-    const bool begins_batch = batch_load > 0 && batch_load + load > max_load;
-    replay.plan.mutable_steps(index)->set_begins_batch(begins_batch);
-    batch_load = load + (begins_batch ? 0 : batch_load);
+    wire::ReplayStep& step = *replay.plan.mutable_steps(index);
+    const std::uint64_t source_load = step.width() > 0 ? 0 : load;
+    step.set_begins_batch(step.begins_partition() ||
+                          (batch_load > 0 && batch_load + source_load > max_load));
+    batch_load = source_load + (step.begins_batch() ? 0 : batch_load);
   }
+}
+
+ReplayDurations estimate_durations(const PlannedReplay& replay, const SearchTuning& tuning) {
+  ReplayDurations durations;
+  for (int index = 0; index < replay.plan.steps_size(); ++index) {
+    const wire::ReplayStep& step = replay.plan.steps(index);
+    const double width = step.width() > 0 ? step.width() : replay.plan.replay_width();
+    // At the width of find_fastest_width, a round's exchange takes twice as long as its search.
+    const double exchange_load = 2.0 * kLoadPerPosition *
+                                 static_cast<double>(tuning.positions_per_thread) *
+                                 std::sqrt(width) / kReferenceWidthRoot;
+    durations[step.step()] =
+        exchange_load + (static_cast<double>(replay.replayed_loads[index]) / width);
+  }
+  return durations;
+}
+
+std::vector<IntervalSet> list_step_intervals(const wire::ReplayPlan& plan) {
+  std::vector<IntervalSet> intervals;
+  IntervalDeltaCoder coder;
+  for (const wire::ReplayStep& step : plan.steps())
+    intervals.push_back(coder.decode_next(step.intervals()));
+  return intervals;
 }
 
 bool stays_with_holder(const wire::ReplayPlan& plan, const wire::ReplayStep& step,

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,6 +12,9 @@
 #include "engine/protocol/interval_set.h"
 
 namespace neroli {
+
+// The sum of kRoleLoads over the keys that one position causes.
+inline constexpr std::uint64_t kLoadPerPosition = 12;
 
 struct PlannedReplay {
   wire::ReplayPlan plan;               // Without its widths.
@@ -34,9 +39,26 @@ std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
                                          const std::vector<const wire::InviteReply*>& listings,
                                          std::size_t member_count, bool needs_trace);
 
+// Sets the width of each step without sources, which no sample of a source can divide, and begins a
+// partition wherever their load has changed much. The input of a step in `unit_representation_id`
+// is divided by its units instead. `find_width` maps the load of a step to its number of members.
+void partition_sourceless_steps(const wire::SearchState& state,
+                                std::optional<std::uint64_t> unit_representation_id,
+                                const std::function<std::uint32_t(std::uint64_t)>& find_width,
+                                PlannedReplay& replay);
+
 // Sets begins_batch so that the sources of one batch take at most about `max_byte_count` bytes,
 // unless it has only one step.
 void divide_into_batches(std::uint64_t max_byte_count, PlannedReplay& replay);
+
+// By step, up to the open one: the time of its round, as the load that one member runs meanwhile.
+using ReplayDurations = std::map<std::uint64_t, double>;
+
+// Precondition: `replay` has its widths.
+ReplayDurations estimate_durations(const PlannedReplay& replay, const SearchTuning& tuning);
+
+// Returns the intervals that run, by element of plan.steps.
+std::vector<IntervalSet> list_step_intervals(const wire::ReplayPlan& plan);
 
 inline Slot get_first_working_slot(const wire::ReplayPlan& plan) {
   return plan.is_driver_idle() ? 1 : 0;

@@ -31,25 +31,21 @@ constexpr int kSumsPerStep = 2 * kRunRoles.size();
 }  // namespace
 
 ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot,
-                         const wire::Join& join, EntryList entries,
-                         wire::LoadSamples conversion_samples, bool can_spill)
+                         const wire::Join& join, EntryList entries, bool can_spill)
     : context_(std::move(context)),
       slot_(slot),
       state_(join.state()),
       plan_(join.replay()),
       samples_sources_(can_spill ||
                        (slot >= get_first_working_slot(plan_) && slot < plan_.member_count())),
-      conversion_samples_(std::move(conversion_samples)),
       entries_(std::move(entries)),
+      intervals_(list_step_intervals(plan_)),
       grid_(choose_exchange_grid(state_.members_size(), 0, context_->node.node_count,
                                  context_->node.tuning)),
       loaded_runs_(plan_.steps_size()),
       input_runs_(plan_.steps_size()),
       step_table_(
           std::make_shared<MemberTable>(context_, slot, wire::SearchState(), PartitionPlan())) {
-  IntervalDeltaCoder coder;
-  for (const wire::ReplayStep& step : plan_.steps())
-    intervals_.push_back(coder.decode_next(step.intervals()));
   std::ranges::reverse(intervals_);
   if (!plan_.unit_owners().empty()) {
     unit_pieces_.replayed = {{plan_.unit_prefixes().begin(), plan_.unit_prefixes().end()},
@@ -70,12 +66,18 @@ bool ReplayTable::has_units(std::size_t index) const {
 }
 
 const ReplayTable::Pieces& ReplayTable::get_pieces(std::size_t index) const {
+  if (get_step(index).width() > 0) return sourceless_pieces_;
   return has_units(index) ? unit_pieces_ : sampled_pieces_;
 }
 
-std::size_t ReplayTable::find_batch_end(std::size_t index) const {
+std::uint32_t ReplayTable::get_input_width(std::size_t index) const {
+  return get_step(index).width() > 0 ? get_step(index).width() : plan_.replay_width();
+}
+
+std::size_t ReplayTable::find_next_step(std::size_t index,
+                                        bool (wire::ReplayStep::*boundary)() const) const {
   ++index;
-  while (index < intervals_.size() && !get_step(index).begins_batch()) ++index;
+  while (index < intervals_.size() && !(get_step(index).*boundary)()) ++index;
   return index;
 }
 
@@ -152,10 +154,12 @@ RoundPlan ReplayTable::plan_round() {
   return plan;
 }
 
-// The first batch has the oldest snapshots, and the last step has the newest load.
+// The first batch with sources has the oldest snapshots, and the last step has the newest load.
 void ReplayTable::plan_load(RoundPlan& plan) {
   sources_ = find_replay_sources(plan_, slot_, std::exchange(entries_, {}));
-  const std::size_t batch_end = find_batch_end(0);
+  std::size_t first_index = 0;
+  while (get_step(first_index).width() > 0) ++first_index;
+  const std::size_t batch_end = find_next_step(first_index, &wire::ReplayStep::begins_batch);
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     report_.set_source_count(report_.source_count() + sources_[index].size());
     if (samples_sources_ && !has_units(index) &&
@@ -173,8 +177,8 @@ void ReplayTable::plan_collection(RoundPlan& plan) {
                    .owners = build_map(index, intervals_[index])});
   }
   if (is_pipelined()) return read_next_sources(plan, step_index_);
-  for (std::size_t index = step_index_, end = find_batch_end(index); index < end; ++index)
-    read_sources(plan, index);
+  const std::size_t batch_end = find_next_step(step_index_, &wire::ReplayStep::begins_batch);
+  for (std::size_t index = step_index_; index < batch_end; ++index) read_sources(plan, index);
 }
 
 void ReplayTable::read_next_sources(RoundPlan& plan, std::size_t index) {
@@ -289,12 +293,9 @@ void ReplayTable::add_result(TaskResult& result) {
 
 void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
                                   SpeedEstimate& /*speed*/) {
-  if (phase_ == Phase::kLoad) {
-    sample_load(loaded_runs_, report_);
-    if (get_representation_id(0) != get_representation_id(get_open_index()))
-      *report_.add_samples() = std::move(conversion_samples_);
-  }
-  if (phase_ == Phase::kLoad || phase_ == Phase::kCollect) return;
+  if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
+  if (phase_ == Phase::kSample) sample_load({&input_runs_[step_index_], 1}, report_);
+  if (phase_ <= Phase::kCollect) return;
   for (int offset = 0; slot_ == 0 && offset < kSumsPerStep; ++offset) {
     get_report().add_expected_digests(
         get_sum(input_digests_, static_cast<int>(step_index_) * kSumsPerStep + offset));
@@ -322,6 +323,12 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
     choose_pieces(summary);
+    choose_sourceless_pieces({});
+    phase_ = Phase::kCollect;
+  } else if (phase_ == Phase::kSample) {
+    record_probe("engine.partition_sourceless_steps");
+    choose_sourceless_pieces(summary);
+    loaded_runs_[step_index_] = std::exchange(input_runs_[step_index_], {});
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     if (!is_search_ended(state_)) {
@@ -335,8 +342,11 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
     phase_ = Phase::kFinished;
   } else {
     if (phase_ == Phase::kReplay) end_replayed_step(summary);
-    if (phase_ == Phase::kCollect)
-      collected_step_count_ = is_pipelined() ? intervals_.size() : find_batch_end(step_index_);
+    if (phase_ == Phase::kCollect) {
+      collected_step_count_ =
+          find_next_step(step_index_, is_pipelined() ? &wire::ReplayStep::begins_partition
+                                                     : &wire::ReplayStep::begins_batch);
+    }
     begin_next_step();
   }
 }
@@ -372,6 +382,12 @@ void ReplayTable::choose_pieces(const wire::RoundSummary& summary) {
   plan_.set_replay_width(plan_.resume_width());
 }
 
+void ReplayTable::choose_sourceless_pieces(const wire::RoundSummary& summary) {
+  const std::uint32_t width = get_input_width(step_index_);
+  sourceless_pieces_.replayed = distribute_pieces(summary, width, context_->node.tuning);
+  if (plan_.is_driver_idle()) reassign_driver_pieces(width, sourceless_pieces_.replayed);
+}
+
 // Members without ranges replace the lost ones, if there are enough of them.
 std::vector<Slot> ReplayTable::list_replacing_slots() const {
   if (plan_.resume_width() < plan_.previous_width()) return {};
@@ -400,6 +416,19 @@ PartitionMap ReplayTable::choose_open_pieces(PartitionMap pieces,
   return pieces;
 }
 
+// The input of a new partition stays with the current owners until it has been sampled.
+PartitionPlan ReplayTable::plan_partition(std::uint32_t width) const {
+  const std::size_t next_index = step_index_ + 1;
+  const bool feeds_next_step = get_step(next_index).step() == get_current_step() + 1;
+  const IntervalSet output = feeds_next_step ? list_missing_input(next_index) : IntervalSet();
+  PartitionPlan plan =
+      create_even_partition_plan(width, 0, context_->node.node_count, context_->node.tuning);
+  plan.input_map = build_map(step_index_, intervals_[step_index_]);
+  plan.output_map =
+      build_map(get_step(next_index).begins_partition() ? step_index_ : next_index, output);
+  return plan;
+}
+
 void ReplayTable::begin_next_step() {
   const NodeResources& node = context_->node;
   const Pieces& open_pieces = get_pieces(get_open_index());
@@ -408,26 +437,26 @@ void ReplayTable::begin_next_step() {
     const bool has_holders =
         step + 1 == state_.step() &&
         (!get_step(step_index_).snapshots().empty() || open_pieces.open != open_pieces.replayed);
-    const std::uint32_t width = has_holders ? plan_.resume_width() : plan_.replay_width();
+    std::uint32_t width = get_input_width(step_index_);
+    if (!get_step(step_index_ + 1).begins_partition())
+      width =
+          std::max(width, has_holders ? plan_.resume_width() : get_input_width(step_index_ + 1));
     if (intervals_[step_index_].empty() || slot_ >= width) continue;
 
     record_probe(has_holders ? "engine.replay_on_holders" : "engine.replay_step");
-    const bool feeds_next_step = get_step(step_index_ + 1).step() == step + 1;
-    PartitionPlan partition_plan =
-        create_even_partition_plan(width, 0, node.node_count, node.tuning);
-    partition_plan.input_map = build_map(step_index_, intervals_[step_index_]);
-    partition_plan.output_map = build_map(
-        step_index_ + 1, feeds_next_step ? list_missing_input(step_index_ + 1) : IntervalSet());
+    PartitionPlan partition_plan = plan_partition(width);
     grid_ = partition_plan.grid;
     step_table_->reset_table(create_replay_state(state_, step), std::move(partition_plan),
                              std::exchange(input_runs_[step_index_], {}));
     break;
   }
-  // The members skip different steps, so each step has a round for its batch, and one of its own.
+  // The members skip different steps, so each step has rounds for its samples, for its batch, and
+  // for itself.
   const bool is_collected = step_index_ < collected_step_count_;
-  state_.set_round((2 * step_index_) + (is_collected ? 2 : 1));
+  const bool needs_samples = !is_collected && get_step(step_index_).begins_partition();
+  state_.set_round((3 * step_index_) + (is_collected ? 2 : 1) - (needs_samples ? 1 : 0));
   phase_ = step_index_ < get_open_index() ? Phase::kReplay : Phase::kResume;
-  if (!is_collected) phase_ = Phase::kCollect;
+  if (!is_collected) phase_ = needs_samples ? Phase::kSample : Phase::kCollect;
   if (phase_ != Phase::kReplay)
     grid_ = choose_exchange_grid(state_.members_size(), 0, node.node_count, node.tuning);
 }

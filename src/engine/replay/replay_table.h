@@ -16,6 +16,7 @@ class ReplayTable final : public RoundTable {
  public:
   enum class Phase : std::uint8_t {
     kLoad,     // All members find their sources, and report samples of some.
+    kSample,   // All members report samples of the input of a step with begins_partition.
     kCollect,  // All members send the sources of one batch of steps to their owners.
     kReplay,   // A few members run one round per step of that batch. The others skip these rounds.
     kResume,   // All members report the digests of the restored input.
@@ -24,12 +25,13 @@ class ReplayTable final : public RoundTable {
 
   // `entries` are those that this node holds. `can_spill` is false after a storage failure.
   ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot, const wire::Join& join,
-              EntryList entries, wire::LoadSamples conversion_samples, bool can_spill);
+              EntryList entries, bool can_spill);
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
   [[nodiscard]] int get_member_count() const { return static_cast<int>(plan_.member_count()); }
   [[nodiscard]] const wire::ReplayPlan& get_plan() const { return plan_; }
+  [[nodiscard]] std::uint64_t get_current_step() const { return get_step(step_index_).step(); }
   // Returns the table of the open step. Precondition: the phase is kFinished.
   [[nodiscard]] std::shared_ptr<MemberTable> take_resumed_table();
 
@@ -66,13 +68,19 @@ class ReplayTable final : public RoundTable {
   // Returns true if the plan has the pieces of a step, which then needs no samples.
   [[nodiscard]] bool has_units(std::size_t index) const;
   [[nodiscard]] const Pieces& get_pieces(std::size_t index) const;
-  [[nodiscard]] std::size_t find_batch_end(std::size_t index) const;
-  // Returns true if all members run every step. Each round then reads the next one's sources, and
-  // there are no batches. It is constant from the second round on.
+  // Returns the number of slots that can own a part of a step's input.
+  [[nodiscard]] std::uint32_t get_input_width(std::size_t index) const;
+  // Returns the first index after `index` whose step has `boundary`, or the number of steps.
+  [[nodiscard]] std::size_t find_next_step(std::size_t index,
+                                           bool (wire::ReplayStep::*boundary)() const) const;
+  // Returns true if all members run every step with sources. Each round then reads the next one's
+  // sources, and only a new partition begins a batch. It is constant from the second round on.
   [[nodiscard]] bool is_pipelined() const;
   // Returns the owners of `intervals` in a step.
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_map(std::size_t index,
                                                               IntervalSet intervals) const;
+  // Returns the plan of the current step's round.
+  [[nodiscard]] PartitionPlan plan_partition(std::uint32_t width) const;
 
   void plan_load(RoundPlan& plan);
   void plan_collection(RoundPlan& plan);
@@ -95,6 +103,7 @@ class ReplayTable final : public RoundTable {
       const IntervalSet& intervals) const;
   [[nodiscard]] IntervalSet list_missing_input(std::size_t index) const;
   void choose_pieces(const wire::RoundSummary& summary);
+  void choose_sourceless_pieces(const wire::RoundSummary& summary);
   [[nodiscard]] std::vector<Slot> list_replacing_slots() const;
   [[nodiscard]] PartitionMap choose_open_pieces(PartitionMap pieces,
                                                 const std::vector<Slot>& empty_slots) const;
@@ -112,7 +121,6 @@ class ReplayTable final : public RoundTable {
   // False for a draining member or an idle driver that cannot spill. It reads its sources once
   // their owners are known, and so stores none of their runs.
   bool samples_sources_;
-  wire::LoadSamples conversion_samples_;
   EntryList entries_;                               // Until the first round.
   std::vector<std::vector<ReplaySource>> sources_;  // By step: those that are yet to be read.
   std::vector<IntervalSet> intervals_;              // By step: those that run.
@@ -122,6 +130,7 @@ class ReplayTable final : public RoundTable {
   wire::RoundSummary report_;
   Pieces sampled_pieces_;
   Pieces unit_pieces_;
+  Pieces sourceless_pieces_;           // Of the current steps with ReplayStep.width.
   std::vector<RunTable> loaded_runs_;  // By step: from this node's sources, for the samples.
   std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
   // By step and role: of all members' input. Only the driver, which skips no round, has them all.

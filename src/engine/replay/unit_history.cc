@@ -5,29 +5,37 @@
 #include <map>
 #include <numeric>
 
+#include "engine/replay/replay_partition.h"
 #include "engine/replay/replay_plan.h"
 
 namespace neroli {
 namespace {
 
-// Returns the intervals that get a new owner for the rest of the search.
-IntervalSet list_orphaned_intervals(const wire::ReplayPlan& plan) {
-  std::vector<PrefixInterval> held;
+// Returns the intervals that survivors keep. Those of two steps can overlap.
+OwnedIntervals list_held_intervals(const wire::ReplayPlan& plan) {
+  OwnedIntervals held;
   for (const wire::ReplayStep& step : plan.steps()) {
     for (const wire::SnapshotSource& source : step.snapshots()) {
       if (stays_with_holder(plan, step, source))
-        std::ranges::copy(list_source_intervals(source), std::back_inserter(held));
+        assign_intervals(list_source_intervals(source), source.holder(), held);
     }
   }
+  return held;
+}
+
+// Returns the intervals that get a new owner for the rest of the search.
+IntervalSet list_orphaned_intervals(const OwnedIntervals& held_intervals) {
+  std::vector<PrefixInterval> held;
+  std::ranges::transform(held_intervals, std::back_inserter(held), &OwnedInterval::interval);
   return subtract_intervals(IntervalSet(1), merge_intervals(std::move(held)));
 }
 
 IntervalSet list_replayed_intervals(const wire::ReplayPlan& plan) {
   std::vector<PrefixInterval> replayed;
-  IntervalDeltaCoder coder;
-  for (const wire::ReplayStep& step : plan.steps()) {
-    const IntervalSet intervals = coder.decode_next(step.intervals());
-    if (&step != &plan.steps(0)) std::ranges::copy(intervals, std::back_inserter(replayed));
+  const std::vector<IntervalSet> intervals = list_step_intervals(plan);
+  for (int index = 1; index < plan.steps_size(); ++index) {
+    if (plan.steps(index).width() == 0)
+      std::ranges::copy(intervals[index], std::back_inserter(replayed));
   }
   return merge_intervals(std::move(replayed));
 }
@@ -68,7 +76,13 @@ std::vector<std::size_t> UnitHistory::list_groups(const IntervalSet& intervals,
 }
 
 double UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& plan) const {
-  const IntervalSet orphaned = list_orphaned_intervals(plan);
+  const OwnedIntervals held = list_held_intervals(plan);
+  const IntervalSet orphaned = list_orphaned_intervals(held);
+  const IntervalSet replayed = list_replayed_intervals(plan);
+  // Where whole steps run again, the survivors have the tables of their units, and few borders.
+  const bool uses_holders =
+      replayed == IntervalSet(1) && 2 * plan.resume_width() <= 3 * plan.previous_width();
+  if (uses_holders) plan.set_replay_width(plan.resume_width());
   const std::size_t unit_count = list_groups(orphaned, 1).size();
   const std::size_t width =
       std::clamp<std::size_t>(unit_count, plan.replay_width(), plan.resume_width());
@@ -85,7 +99,7 @@ double UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& p
 
   std::map<std::size_t, Slot> owners;
   std::vector<float> loads(width);
-  for (const IntervalSet& intervals : {orphaned, list_replayed_intervals(plan)}) {
+  const auto assign_by_weight = [&](const IntervalSet& intervals) {
     std::vector<std::size_t> groups = list_groups(intervals, group_size);
     std::ranges::stable_sort(groups, std::greater<>(),
                              [&](std::size_t group) { return weights[group]; });
@@ -94,7 +108,13 @@ double UnitHistory::assign_units(const SearchTuning& tuning, wire::ReplayPlan& p
       const auto lightest = std::min_element(loads.rbegin(), loads.rend());
       if (owners.emplace(group, loads.rend() - lightest - 1).second) *lightest += weights[group];
     }
+  };
+  assign_by_weight(orphaned);
+  for (const auto& [interval, holder] : uses_holders ? held : OwnedIntervals()) {
+    for (const std::size_t group : list_groups({interval}, group_size))
+      owners.emplace(group, holder);
   }
+  assign_by_weight(replayed);
   owners.emplace(0, 0);
   for (const auto& [group, owner] : owners) {
     plan.add_unit_prefixes((*prefixes_)[group * group_size]);

@@ -1,6 +1,6 @@
 #include "engine/replay/unit_history.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <set>
@@ -60,6 +60,25 @@ TEST(UnitHistoryTest, ReplayIsNoWiderThanItsUnits) {
 TEST(UnitHistoryTest, ManyUnitsStayWithTheirNeighbors) {
   const wire::ReplayPlan plan = plan_loss(create_history(std::vector<std::uint32_t>(256)), 192, 3);
   EXPECT_EQ(plan.unit_owners_size(), 3 * SearchTuning().segments_per_member);
+}
+
+// Slots 0 and 1 hold two of six units each, and the step before the open one runs whole.
+TEST(UnitHistoryTest, SurvivorsRunTheirOwnUnitsOfAWholeStep) {
+  wire::ReplayPlan plan;
+  plan.set_replay_width(1);
+  plan.set_resume_width(2);
+  plan.set_previous_width(3);
+  IntervalDeltaCoder coder;
+  *plan.add_steps()->mutable_intervals() = coder.encode_next(IntervalSet(1));
+  *plan.add_steps()->mutable_intervals() = coder.encode_next(IntervalSet(1));
+  for (const std::uint32_t slot : {0, 1}) {
+    wire::SnapshotSource& source = *plan.mutable_steps(0)->add_snapshots();
+    source.set_holder(slot);
+    *source.mutable_intervals() = IntervalDeltaCoder().encode_next(
+        {{2 * kUnitSize * slot, (2 * kUnitSize * (slot + 1)) - 1}});
+  }
+  create_history(std::vector<std::uint32_t>(6)).assign_units(SearchTuning(), plan);
+  EXPECT_THAT(plan.unit_owners(), testing::ElementsAre(0, 0, 1, 1, 1, 0));
 }
 
 TEST(UnitHistoryTest, HasNoUnitsOfAnotherRepresentation) {

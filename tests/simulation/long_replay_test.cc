@@ -1,0 +1,97 @@
+// Replays that reach back to depth 0, because both copies of a checkpoint's part are missing.
+// Durations are simulated time.
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <set>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kLossDepth = 75;
+constexpr NodeId kNodeCount = 9;
+constexpr std::array<NodeId, 2> kHolderIds{4, 8};  // Node 8 holds the copies of node 4.
+
+// Tasks have equal sizes, so the time of a round shows the work of its busiest member.
+Scenario create_long_replay_scenario(std::optional<std::uint64_t> conversion_depth) {
+  Scenario scenario = create_long_job_scenario(kNodeCount, /*seed=*/1);
+  scenario.tuning.max_old_output_bytes = 0;
+  scenario.tuning.max_task_key_count = scenario.tuning.min_task_key_count;
+  scenario.tuning.conversion_depth = conversion_depth;
+  return scenario;
+}
+
+// Returns the time until the search has passed kLossDepth again, over its time up to that depth. A
+// new start on the remaining nodes would give about 1.3.
+double measure_recovery(RunningJob& job) {
+  const Duration loss_time = job.simulator.get_time();
+  job.wait_for_depth(0, kLossDepth + 3);
+  return std::chrono::duration<double>(job.simulator.get_time() - loss_time) / loss_time;
+}
+
+class LongReplayTest : public testing::TestWithParam<std::optional<std::uint64_t>> {};
+
+TEST_P(LongReplayTest, StepsWithoutSourcesUseAllMembers) {
+  RunningJob job(create_long_replay_scenario(GetParam()), kLossDepth);
+  for (const NodeId node_id : kHolderIds) job.simulator.power_off_node(node_id);
+  EXPECT_LT(measure_recovery(job), 1.5);
+  EXPECT_GT(job.count_probes("engine.partition_sourceless_steps"), 0);
+  job.verify_result(0);
+}
+
+// No node then knows the units of the matrices.
+TEST_P(LongReplayTest, StepsWithoutSourcesUseAllMembersAfterARestart) {
+  RunningJob job(create_long_replay_scenario(GetParam()), kLossDepth);
+  for (const NodeId node_id : kHolderIds) job.simulator.power_off_node(node_id);
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+    if (job.simulator.is_running(node_id)) job.simulator.restart_node(node_id);
+  }
+  EXPECT_LT(measure_recovery(job), 1.8);
+  job.verify_result(0);
+}
+
+TEST_P(LongReplayTest, HolderThatReturnsShortensTheReplay) {
+  constexpr Duration kPauseDuration = 20s;
+  RunningJob job(create_long_replay_scenario(GetParam()), kLossDepth);
+  for (const NodeId node_id : kHolderIds) job.simulator.pause_node(node_id);
+  job.simulator.schedule_action(kPauseDuration, [&] { job.simulator.resume_node(kHolderIds[1]); });
+  EXPECT_LT(measure_recovery(job), 0.5);
+  EXPECT_EQ(job.count_probes("engine.plan_replay_again"), 1);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ConversionDepths, LongReplayTest, testing::Values(std::nullopt, 20, 55));
+
+TEST(ReturnMonitorTest, NodeThatReturnsWithoutItsLogDoesNotEndTheReplay) {
+  RunningJob job(create_long_replay_scenario(std::nullopt), kLossDepth);
+  for (const NodeId node_id : kHolderIds) job.simulator.power_off_node(node_id);
+  job.simulator.run_for(20s);
+  job.simulator.get_disk(kHolderIds[1]).restore_snapshot({});
+  job.simulator.start_node(kHolderIds[1]);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+  EXPECT_EQ(job.count_probes("engine.start_replay"), 1);
+}
+
+TEST(ReplayProgressTest, SuccessorShowsTheDepthTheMembersAndTheReplay) {
+  constexpr NodeId kReaderId = 1;
+  RunningJob job(create_long_replay_scenario(std::nullopt), kLossDepth);
+  for (const NodeId node_id : {0, 4}) job.simulator.power_off_node(node_id);
+  std::set<std::uint64_t> replayed_depths;
+  const Job resumed = job.wait_for_job(kReaderId, [&](const Job& shown) {
+    if (!shown.progress || !shown.progress->waiting_reason.empty()) return false;
+    const SearchProgress& progress = *shown.progress;
+    EXPECT_GE(progress.depth_histogram.size(), kLossDepth - 1);
+    EXPECT_GE(progress.node_count, kNodeCount - 2);
+    if (progress.replayed_depth) replayed_depths.insert(*progress.replayed_depth);
+    return testing::Test::HasFailure() || progress.depth_histogram.size() > kLossDepth + 3;
+  });
+  EXPECT_GT(replayed_depths.size(), kLossDepth / 2);
+  EXPECT_EQ(resumed.progress.value().replayed_depth, std::nullopt);
+  job.verify_result(kReaderId);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
