@@ -17,3 +17,18 @@ concurrent submissions was refused.
 A waiting submission keeps reading, so it sees the winner's record as early as before. Only timing changed, so
 `spec/claims.pml` is unchanged. With 40 ms or more, 30 simultaneous submissions of one key can still get a 503, whose
 message wrongly blames the network.
+
+## One competitor repeats its ballot
+
+**Cause of the rest.** A ballot needs about six round trips without a competitor, and 30 random delays within 1.5 s leave no such gap. The
+timeout of 3 s also took contention for an outage.
+
+**Fix.** Every node sees every request for a promise, so it knows the highest ballot of each job without a further message. Only that ballot's
+request repeats it; the others read until it has been silent for 500 ms and eight reads. The timeout grows with the duration of a read. The random backoff is gone.
+No seed now has a refusal at 20, 50 or 100 ms, on 30 nodes or on 3. Again only timing changed.
+
+**Rejected.** A longer timeout alone: clients give up and retry first, which adds competitors. Ordering ballots of one term, as plain Paxos does: a claim record has only its term.
+
+**Cost.** If the winner dies during its ballot, a competing request waits 500 ms.
+
+**Test.** `ConcurrentSubmissionTest.AllSubmissionsOfOneJobSucceedOnASlowNetwork`.

@@ -68,23 +68,30 @@ TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobHaveOneSearchAndOneSubmissionT
   }
 }
 
-TEST(JobServiceTest, ManyConcurrentSubmissionsOfOneJobSucceedOnASlowNetwork) {
-  constexpr NodeId kNodeCount = 30;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    TestCluster cluster(kNodeCount, seed);
+class ConcurrentSubmissionTest : public ::testing::TestWithParam<int> {};
+
+TEST_P(ConcurrentSubmissionTest, AllSubmissionsOfOneJobSucceedOnASlowNetwork) {
+  constexpr NodeId kSubmissionCount = 30;
+  const Duration delay = GetParam() * 1ms;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const NodeId node_count = seed <= 10 ? kSubmissionCount : 3;
+    TestCluster cluster(node_count, seed);
     cluster.simulator.get_network().set_message_hook(
-        [](simulation::Message&) { return simulation::MessageAction{.extra_delay = 20ms}; });
+        [delay](simulation::Message&) { return simulation::MessageAction{.extra_delay = delay}; });
     std::size_t success_count = 0;
-    for (NodeId node = 0; node < kNodeCount; ++node) {
-      cluster.get_service(node).submit_jobs(
-          {{"name", "held", "key", {}}}, SIZE_MAX,
-          [&](const auto& result) { success_count += get_error(result) ? 0 : 1; });
-      cluster.simulator.run_for(seed * 1ms);
+    for (NodeId index = 0; index < kSubmissionCount; ++index) {
+      cluster.get_service(index % node_count)
+          .submit_jobs({{"name", "held", "key", {}}}, SIZE_MAX,
+                       [&](const auto& result) { success_count += get_error(result) ? 0 : 1; });
+      cluster.simulator.run_for((1 + (seed - 1) % 10) * 1ms);
     }
     cluster.simulator.run_for(10s);
-    EXPECT_EQ(success_count, kNodeCount) << "seed=" << seed;
+    EXPECT_EQ(success_count, kSubmissionCount) << "seed=" << seed;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(DelayMilliseconds, ConcurrentSubmissionTest,
+                         ::testing::Values(20, 50, 100));
 
 TEST(JobServiceTest, ResubmissionToALaggingNodeKeepsTheJobWithOrWithoutACoordinator) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {

@@ -36,8 +36,33 @@ void ClaimPromises::handle_readiness_change() {
   refused_term_ = std::max(refused_term_, term_floor_);
 }
 
-void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
-                                     const BallotCallback& callback) {
+std::uint64_t ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
+                                              const BallotCallback& callback) {
+  const std::uint64_t random_id = context_.environment.generate_random();
+  start_ballot(ids, random_id, callback);
+  return random_id;
+}
+
+std::optional<TimePoint> ClaimPromises::find_competitor_time(const std::vector<JobId>& ids,
+                                                             std::uint64_t own_random_id) const {
+  std::optional<TimePoint> time;
+  for (const JobId& id : ids) {
+    const auto found = promises_.find(id);
+    if (found != promises_.end() && found->second.highest_request.second != own_random_id)
+      time = std::max(time, std::optional(found->second.request_time));
+  }
+  return time;
+}
+
+void ClaimPromises::record_request(Promise& promise, const Ballot& ballot) const {
+  const std::pair request(ballot.term, ballot.random_id);
+  if (request < promise.highest_request) return;
+  promise.highest_request = request;
+  promise.request_time = context_.environment.clock->get_time();
+}
+
+void ClaimPromises::start_ballot(const std::vector<JobId>& ids, std::uint64_t random_id,
+                                 const BallotCallback& callback) {
   const std::uint32_t epoch = context_.environment.configuration->get_epoch();
   if (term_epoch_ != epoch) {
     // New voters lack the promises of the old ones, so a ballot must exceed every earlier term.
@@ -47,21 +72,21 @@ void ClaimPromises::acquire_promises(const std::vector<JobId>& ids,
           if (!records) return callback(std::nullopt);
           refused_term_ = std::max(refused_term_, get_version(records->front()).generation);
           term_epoch_ = std::max(term_epoch_, epoch);
-          acquire_promises(ids, callback);
+          start_ballot(ids, random_id, callback);
         });
   }
-  const auto start_ballot = [=, this] {
-    gather_promises({committed_term_, context_.environment.generate_random(), epoch},
+  const auto request_promises = [=, this] {
+    gather_promises({committed_term_, random_id, epoch},
                     /*is_confirmation=*/false, ids, callback);
   };
-  if (committed_term_ > refused_term_) return start_ballot();
+  if (committed_term_ > refused_term_) return request_promises();
   const Record term_record = create_claim_record(kTermRecordId, refused_term_ + 1);
   replicator_.commit_proposals(
       {{.id = kTermRecordId, .record = term_record, .includes_claim = true}}, {},
       [=, this](const std::optional<std::vector<Record>>& records) {
         if (!records) return callback(std::nullopt);
         committed_term_ = std::max(committed_term_, records->front()->version.generation);
-        start_ballot();
+        request_promises();
       });
 }
 
@@ -136,6 +161,7 @@ wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& req
     const Ballot promised = found == promises_.end() ? Ballot{} : found->second.ballot;
     promised_term = std::max(promised_term, promised.term);
     is_promised &= promised == ballot;
+    if (found != promises_.end()) record_request(found->second, ballot);
   }
   if (!is_promised && (request.is_confirmation() || ballot.term <= promised_term)) {
     reply.set_refused_term(promised_term);
@@ -145,7 +171,8 @@ wire::PromiseReply ClaimPromises::answer_request(const wire::PromiseRequest& req
   reply.set_is_granted(!request.is_confirmation() || record_count == request.ids_size());
   reply.set_has_record(record_count > 0);
   if (is_promised) return reply;
-  const Promise promise{ballot, context_.environment.clock->get_time()};
+  Promise promise{ballot, context_.environment.clock->get_time()};
+  record_request(promise, ballot);
   for (const std::string& id : request.ids()) promises_[decode_job_id(id)] = promise;
   if (!std::exchange(is_removal_scheduled_, true))
     context_.timers.run_after(kPromiseRemovalInterval, [this] { remove_old_promises(); });

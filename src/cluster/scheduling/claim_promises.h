@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/replication/replicator.h"
@@ -31,7 +32,13 @@ class ClaimPromises {
   ClaimPromises(RecordContext context, Replicator& replicator);
 
   // Passes a new ballot that a majority has promised for all of `ids`.
-  void acquire_promises(const std::vector<JobId>& ids, const BallotCallback& callback);
+  // Returns its random_id. The callback never runs inside the call.
+  std::uint64_t acquire_promises(const std::vector<JobId>& ids, const BallotCallback& callback);
+  // Returns when this node last got a request of the highest ballot for any of `ids`, unless that
+  // ballot has `own_random_id`. All nodes get the same requests, so one of the competitors sees
+  // none.
+  [[nodiscard]] std::optional<TimePoint> find_competitor_time(const std::vector<JobId>& ids,
+                                                              std::uint64_t own_random_id) const;
   // Passes `ballot` if a majority has neither lost nor replaced its promises for `ids`, and stores
   // their claim records. Precondition: those are committed.
   void confirm_promises(Ballot ballot, const std::vector<JobId>& ids,
@@ -44,8 +51,14 @@ class ClaimPromises {
   struct Promise {
     Ballot ballot;
     TimePoint time;
+    // The highest term and random_id of any request, also a refused one. No promise depends on it.
+    std::pair<std::uint32_t, std::uint64_t> highest_request{};
+    TimePoint request_time{};
   };
 
+  void start_ballot(const std::vector<JobId>& ids, std::uint64_t random_id,
+                    const BallotCallback& callback);
+  void record_request(Promise& promise, const Ballot& ballot) const;
   void gather_promises(Ballot ballot, bool is_confirmation, const std::vector<JobId>& ids,
                        const BallotCallback& callback);
   void remove_old_promises();

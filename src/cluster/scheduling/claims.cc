@@ -10,12 +10,13 @@ namespace neroli {
 namespace {
 
 constexpr Duration kClaimTimeout = std::chrono::seconds(1);
-// A ballot is not repeated after this time.
+// A ballot is not repeated after this time, plus that of two more ballots.
 constexpr Duration kBallotRetryPeriod = std::chrono::seconds(3);
 constexpr Duration kMinClaimBackoff = std::chrono::milliseconds(2);
 constexpr Duration kMaxClaimBackoff = std::chrono::milliseconds(200);
-// Below kBallotRetryPeriod, so that a ballot whose competitor has failed is still repeated.
-constexpr Duration kMaxBallotBackoff = std::chrono::milliseconds(1500);
+// A ballot and the write of its record take at most as long as this many reads, on quick disks.
+constexpr int kReadsPerBallot = 8;
+constexpr Duration kMaxReadDuration = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -33,11 +34,6 @@ bool Claims::Operation::has_foreign_claim(const Record& record) const {
 
 bool Claims::Operation::has_any_foreign_claim() const {
   return std::ranges::any_of(records, std::bind_front(&Operation::has_foreign_claim, this));
-}
-
-bool Claims::Operation::is_ballot_due(TimePoint now) const {
-  const Duration owner_wait = has_any_foreign_claim() ? kClaimTimeout / 2 : Duration{};
-  return !are_records_chosen && now >= next_ballot_time + owner_wait;
 }
 
 void Claims::Operation::apply_record(const Record& record) {
@@ -63,45 +59,53 @@ void Claims::claim_records(std::vector<Record> records, RecordsCallback callback
 // The read follows the promises, so it finds any record that a lower ballot can still choose. One
 // of the promising nodes stores such a record, so the read is needed only if they report any.
 void Claims::run_ballot(const OperationPointer& operation) {
-  operation->ballot_start_time = context_.environment.clock->get_time();
-  promises_.acquire_promises(operation->list_claimed_ids(), [=, this](auto ballot) {
-    if (!ballot) return handle_lost_ballot(operation);
-    if (!ballot->needs_read) return write_claims(operation, *ballot);
-    commit_claims(operation, nullptr, [=, this] { write_claims(operation, *ballot); });
-  });
+  operation->random_id =
+      promises_.acquire_promises(operation->list_claimed_ids(), [=, this](auto ballot) {
+        if (!ballot) return finish_ballot(operation, /*are_records_chosen=*/false);
+        if (!ballot->needs_read) return write_claims(operation, *ballot);
+        commit_claims(operation, nullptr, [=, this] { write_claims(operation, *ballot); });
+      });
 }
 
 // The records are chosen unless a higher ballot has been promised before they were committed.
 void Claims::write_claims(const OperationPointer& operation, ClaimPromises::Ballot ballot) {
-  const auto finish_ballot = [=, this](std::optional<ClaimPromises::Ballot> confirmed) {
-    // The request whose records are claimed does not back off, because the others wait for it.
-    if (!confirmed && operation->has_any_foreign_claim()) return handle_lost_ballot(operation);
-    operation->are_records_chosen = confirmed.has_value();
-    finish_or_retry(operation);
-  };
+  operation->has_written_claims = true;
   const auto check = std::make_shared<PromiseCheck>();
   check->ballot.set_term(ballot.term);
   check->ballot.set_random_id(ballot.random_id);
   check->epoch = ballot.epoch;
   commit_claims(operation, check, [=, this, job_count = operation->claimed_records.size()] {
-    if (check->confirmed_count == job_count) return finish_ballot(ballot);
+    if (check->confirmed_count == job_count)
+      return finish_ballot(operation, /*are_records_chosen=*/true);
     // The write's confirmation round has asked only some nodes, and for other ballots too.
     record_probe("claim_promises_confirmed_separately");
-    promises_.confirm_promises(ballot, operation->list_claimed_ids(), finish_ballot);
+    promises_.confirm_promises(ballot, operation->list_claimed_ids(), [=, this](auto confirmed) {
+      finish_ballot(operation, confirmed.has_value());
+    });
   });
 }
 
-// The competing ballot needs about as long as this one, and each further loss suggests more
-// competitors. With a backoff that ignores either, they preempt each other until all are refused.
-void Claims::handle_lost_ballot(const OperationPointer& operation) {
-  const TimePoint now = context_.environment.clock->get_time();
-  const Duration ballot_duration = std::max(now - operation->ballot_start_time, kMinClaimBackoff);
-  operation->ballot_backoff =
-      std::min(4 * std::max(operation->ballot_backoff, ballot_duration), kMaxBallotBackoff);
-  const Duration min_delay = operation->ballot_backoff / 4;
-  operation->next_ballot_time =
-      now + min_delay + Duration(context_.environment.generate_random() % (3 * min_delay).count());
+void Claims::finish_ballot(const OperationPointer& operation, bool are_records_chosen) {
+  operation->are_records_chosen = are_records_chosen;
+  operation->ballot_end_time = context_.environment.clock->get_time();
   finish_or_retry(operation);
+}
+
+// Competitors that all repeat their ballots preempt each other, however random their delays are.
+// So only the request whose records are claimed repeats at once, or else that with the highest
+// ballot. The others read until it has been silent for the time of a ballot.
+bool Claims::is_ballot_due(const Operation& operation) const {
+  if (operation.are_records_chosen) return false;
+  const bool has_foreign_claim = operation.has_any_foreign_claim();
+  if (operation.has_written_claims && !has_foreign_claim) return true;
+  std::optional<TimePoint> competitor_time =
+      promises_.find_competitor_time(operation.list_claimed_ids(), operation.random_id);
+  if (has_foreign_claim)
+    competitor_time = std::max(competitor_time, std::optional(operation.ballot_end_time));
+  const Duration ballot_duration =
+      (kClaimTimeout / 2) + (kReadsPerBallot * operation.read_duration);
+  return !competitor_time ||
+         context_.environment.clock->get_time() >= *competitor_time + ballot_duration;
 }
 
 void Claims::commit_claims(const OperationPointer& operation,
@@ -149,13 +153,15 @@ void Claims::finish_or_retry(const OperationPointer& operation) {
     }
     return operation->callback(std::move(operation->records));
   }
-  if (elapsed >= kBallotRetryPeriod) return operation->callback(std::nullopt);
+  if (elapsed >= kBallotRetryPeriod + (2 * kReadsPerBallot * operation->read_duration))
+    return operation->callback(std::nullopt);
   operation->backoff = std::clamp(2 * operation->backoff, kMinClaimBackoff, kMaxClaimBackoff);
   const Duration delay(context_.environment.generate_random() % operation->backoff.count());
   context_.timers.run_after(delay, [=, this] {
-    commit_claims(operation, nullptr, [=, this] {
-      operation->is_ballot_due(context_.environment.clock->get_time()) ? run_ballot(operation)
-                                                                       : finish_or_retry(operation);
+    Clock& clock = *context_.environment.clock;
+    commit_claims(operation, nullptr, [=, this, &clock, read_time = clock.get_time()] {
+      operation->read_duration = std::min(clock.get_time() - read_time, kMaxReadDuration);
+      is_ballot_due(*operation) ? run_ballot(operation) : finish_or_retry(operation);
     });
   });
 }

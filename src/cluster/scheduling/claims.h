@@ -37,17 +37,16 @@ class Claims {
     std::map<JobId, Record> found_records{};  // Of the other jobs.
     bool are_records_chosen = false;
     TimePoint start_time{};
-    TimePoint ballot_start_time{};
-    TimePoint next_ballot_time{};  // Until then, a lost ballot is followed only by reads.
-    Duration ballot_backoff{};     // The upper bound of the last delay before a ballot.
-    Duration backoff{};            // Between reads.
+    std::uint64_t random_id = 0;  // Of the last ballot.
+    TimePoint ballot_end_time{};
+    bool has_written_claims = false;
+    Duration read_duration{};  // Of the last read after a lost ballot, up to a limit.
+    Duration backoff{};        // Between reads.
 
     [[nodiscard]] std::vector<JobId> list_claimed_ids() const;
     // Returns true if the job of `record` is claimed with the record of another request.
     [[nodiscard]] bool has_foreign_claim(const Record& record) const;
     [[nodiscard]] bool has_any_foreign_claim() const;
-    // A request whose job is claimed with another's record lets that one repeat its ballot first.
-    [[nodiscard]] bool is_ballot_due(TimePoint now) const;
     // Applies a committed job record or claim record.
     void apply_record(const Record& record);
   };
@@ -60,7 +59,8 @@ class Claims {
   // answered.
   void commit_claims(const OperationPointer& operation, const std::shared_ptr<PromiseCheck>& check,
                      const std::function<void()>& continue_claim);
-  void handle_lost_ballot(const OperationPointer& operation);
+  [[nodiscard]] bool is_ballot_due(const Operation& operation) const;
+  void finish_ballot(const OperationPointer& operation, bool are_records_chosen);
   void finish_or_retry(const OperationPointer& operation);
 
   RecordContext context_;
