@@ -11,6 +11,9 @@ reduces the offers to 64 KiB, and quick ones double that again. A single record 
 
 **Rejected.** A timeout that grows with every offer's size: a cut-off node would take up to minutes for its 503. A backoff alone: each repetition would still time out.
 
-**Cost.** One more round for a record above 1 MiB, and for the first large offer after an outage. The first large batch on such links still gets 503, as does one whose gather has slow relays; its repetition succeeds.
+**Cost.** One more round for a record above 1 MiB, and for the first large offer after an outage.
+
+The first large batch still got 503, because a process began with offers of 1 MiB. It now begins with 64 KiB, which costs four more writes
+in its first large batch. A batch can still get 503 if the links have slowed since the last quick offer, or if its gather has slow relays; its repetition succeeds.
 
 **Test.** `ReplicationTest.PackOnSlowLinksEndsAndBlocksNoLaterRequest`.

@@ -238,10 +238,7 @@ TEST(ReplicationTest, PackOnSlowLinksEndsAndBlocksNoLaterRequest) {
     });
     std::vector<JobSubmission> pack = create_pack(std::string(260'000, 'p'), 12);
     for (JobSubmission& submission : pack) submission.idempotency_key = has_keys ? "key" : "";
-    for (int attempt_count = 0; get_error(cluster.submit_jobs(0, pack)) && has_keys;) {
-      ASSERT_LT(++attempt_count, 20);
-      cluster.simulator.run_for(10s);
-    }
+    EXPECT_EQ(get_error(cluster.submit_jobs(0, pack)), std::nullopt);
     cluster.simulator.run_for(120s);
     for (const NodeId node : {0, 1, 2}) {
       EXPECT_EQ(cluster.solve_job(node, "small").state, JobState::kComplete);

@@ -30,9 +30,9 @@ struct QuorumBatch {
 // What the offers of one node have learned about its links. A message stays in their queues after
 // its timeout, so each repetition of a large one would delay the next.
 struct OfferFlow {
-  // Of the records in one offer, unless a single one is larger. It shrinks when an offer times out,
-  // and grows when one is quick.
-  std::size_t max_bytes = kMaxRecordBytesPerMessage;
+  // Of the records in one offer, unless a single one is larger. It grows when an offer is quick,
+  // and starts again when one times out.
+  std::size_t max_bytes = kMinPartBytes;
   // From an offer without a ready majority to the next one with it.
   bool may_be_congested = false;
 };
