@@ -25,6 +25,8 @@
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
  *   ANY_WIPES     Any nodes restart with empty stores, even all.
+ *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node can miss
+ *                 any replica query, but then answers that it has unloaded jobs.
  *   DROPS         A running node drops its corrupt record.
  *   OLD_DISKS     A node restarts on a volume that was rolled back.
  *   OLD_MAJORITY  Any nodes do, while one keeps the record.
@@ -45,14 +47,20 @@
 #define INITIAL_NODES ALL_NODES
 #endif
 
+#ifdef RESTORED_STORE
+#define RESTORED_NODES 1
+#else
+#define RESTORED_NODES 0
+#endif
+
 /* The stores. */
-byte job_holders;
+byte job_holders = RESTORED_NODES;
 byte boot_record_holders = INITIAL_NODES;
-byte established_nodes = INITIAL_NODES;
+byte established_nodes = INITIAL_NODES | RESTORED_NODES;
 byte successor_record_holders; /* They know the store number that node 0 took without its note. */
 
 /* The hosts. A marked node has a note. */
-byte marked_nodes = INITIAL_NODES;
+byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
 byte permitted_nodes = ALL_NODES; /* Their files permit a bootstrap. */
 byte noted_job_holders; /* Their notes match only a store with the job. */
 mtype = { NO_STALE_NOTE, LEFT_NOTE, RETURNED_TO_NOTE };
@@ -60,7 +68,7 @@ mtype stale_note_phase = NO_STALE_NOTE;
 bool has_stale_store_job;
 
 /* The processes. */
-byte ready_nodes = INITIAL_NODES;
+byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
 byte recovering_nodes; /* They do not wait for named_nodes. */
 byte named_nodes;
 
@@ -71,7 +79,7 @@ bool is_recovery_pending;
 byte once_marked_nodes = INITIAL_NODES;
 byte joined_nodes = INITIAL_NODES; /* They have been ready with their current store. */
 bool is_offered;
-bool is_reported;
+bool is_reported = RESTORED_NODES != 0;
 
 typedef CatchUp {
   byte owner; /* A set of one node; empty if no catch-up is in progress. */
@@ -203,6 +211,12 @@ inline answer_second_replica_query(catch_up, source) {
 #define BOOTSTRAP_COUNT MAJORITY
 #endif
 
+#ifdef OMIT_WAIT_FOR_LOAD
+#define AWAITS_LOAD(catch_up) false
+#else
+#define AWAITS_LOAD(catch_up) (RESTORED_NODES && !(job_holders & catch_up.owner))
+#endif
+
 #define MAY_BOOTSTRAP(catch_up) ((permitted_nodes & catch_up.owner) || IS_RECOVERING(catch_up))
 
 /* A node that takes a new boot ID between the two rounds is no source. */
@@ -229,15 +243,15 @@ inline finish_catch_up(catch_up) {
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
   if
   :: catch_up.offers_boot_record &&
-     (HAS_READY_QUORUM(catch_up) || HAS_ALL_NODES(catch_up) || HAS_MARKED_QUORUM(catch_up) ||
-      IS_RECOVERING(catch_up)) ->
+     (HAS_READY_QUORUM(catch_up) || HAS_ALL_NODES(catch_up) || IS_RECOVERING(catch_up) ||
+      (HAS_MARKED_QUORUM(catch_up) && !AWAITS_LOAD(catch_up))) ->
      assert(!catch_up.must_get_job || (job_holders & catch_up.owner));
      WHEN(IS_STALE(catch_up.owner), forget_stale_note());
      ADD(marked_nodes, catch_up.owner);
      ADD(ready_nodes, catch_up.owner)
   :: else ->
      if /* Bootstrap. */
-     :: catch_up.source_count + 1 >= BOOTSTRAP_COUNT &&
+     :: catch_up.source_count + 1 >= BOOTSTRAP_COUNT && !AWAITS_LOAD(catch_up) &&
         IS_EMPTY(catch_up.owner) && MAY_BOOTSTRAP(catch_up) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,

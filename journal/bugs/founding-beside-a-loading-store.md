@@ -41,3 +41,22 @@
 **Cost.** A cluster without jobs that starts without a minority is ready after 9 s instead of 3 s. A restored node that stays down for longer is still absent: to empty nodes, it equals a node that never existed.
 
 **Tests.** `RESTORED_NODE_CRASHES` in `spec/catch_up.pml`; `CatchUpTest.RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed`. The former expected failure on real processes showed no 404 in 8 rounds.
+
+## The wait was removed, and restored for stores with jobs
+
+**Found by** a model that checked the changed fault tests after 0.5.0.
+
+**Symptom.** The [fix for a store that never loads](../bootstrap-permission.md) had removed the whole wait, so the 404 returned.
+
+**Cause.** Both versions treated all loading stores alike, although a store shows before its open whether it has jobs.
+
+**Fix.** A node whose `jobs.db-meta` names a record, or whose `jobs.db` exceeds 256 KiB, answers a replica query with `has_unloaded_jobs`. While no source has
+a job, it is not absent until 10 s after its last such answer. A store without jobs delays nobody, however long it hangs.
+
+**Rejected.** Waiting while the load advances: a stall of a restored store would give 404, and 503 is the right answer then.
+
+**Cost.** Nodes without jobs wait for a hung store that has some, until it is stopped or named in `cluster recover`. They do not wait if that node crashes and the
+coordinator changes too, or if the disk hangs before those two reads.
+
+**Tests.** `RESTORED_STORE` in `spec/catch_up.pml`; `CatchUpTest.*GetTheJobsOfARestoredStoreOnceItHasLoaded`, which require the wait again, and
+`NewClusterStartsBesideAStoreThatNeverLoads`; `RestoredStoreTest` of `tests/cli/slow_store_test.py`. Seed 3377 passes.

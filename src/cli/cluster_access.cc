@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 #include <utility>
 
@@ -51,6 +52,7 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     status.has_empty_majority = body.value("has_empty_majority", false);
     status.awaited_ids = body.value("awaited_node_ids", std::vector<NodeId>{});
     status.has_records = body.value("has_records", false);
+    status.start_progress = body.value("start_progress", std::uint64_t{0});
     if (status.state == NodeState::kUnhealthy) {
       status.detail = "catching up, or without a majority" +
                       format_start_advice(status.awaited_ids, status.has_empty_majority);
@@ -134,6 +136,8 @@ void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_id
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start_time = Clock::now();
   Clock::time_point operator_deadline = start_time + kEmptyMajorityTimeout;
+  Clock::time_point progress_time = start_time;
+  std::map<NodeId, std::uint64_t> progress_by_node;
   bool has_warned = false;
   for (std::chrono::milliseconds delay{5};; delay = std::min(2 * delay, decltype(delay){100})) {
     const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
@@ -142,6 +146,12 @@ void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_id
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (statuses[index].state == NodeState::kHealthy) continue;
       pending_ids.push_back(node_ids[index]);
+      // Only a new maximum counts, so a node that keeps restarting does not extend the wait.
+      if (std::uint64_t& progress = progress_by_node[node_ids[index]];
+          statuses[index].start_progress > progress) {
+        progress = statuses[index].start_progress;
+        progress_time = Clock::now();
+      }
       detail = fmt::format("node {}: {}", node_ids[index], statuses[index].detail);
     }
     if (pending_ids.empty()) break;
@@ -151,7 +161,7 @@ void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_id
       throw client::UnavailableError(fmt::format(
           "node {} waits{}", blocked->id, format_start_advice({}, /*has_empty_majority=*/true)));
     }
-    if (Clock::now() > start_time + kHealthTimeout) {
+    if (Clock::now() > progress_time + kHealthTimeout) {
       throw client::UnavailableError(fmt::format("nodes {} are not healthy after {} s ({})",
                                                  fmt::join(pending_ids, ", "),
                                                  kHealthTimeout.count(), detail));

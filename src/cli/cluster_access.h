@@ -32,6 +32,7 @@ struct NodeStatus {
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   bool has_empty_majority = false;       // It waits for `cluster recover` or `cluster bootstrap`.
   bool has_records = false;
+  std::uint64_t start_progress = 0;  // Rises while it loads its store or catches up.
   std::optional<NodeId> coordinator_id;
   std::vector<NodeId>
       awaited_ids;  // It waits for these, which are absent or have no working store.
@@ -53,8 +54,8 @@ std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
 // Returns true if the nodes of `statuses` that are in `state` or a better one are a quorum.
 bool has_quorum(const ClusterConfig& config, std::span<const NodeStatus> statuses, NodeState state);
 
-// Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s, or
-// once a node has waited for the operator for 3 s.
+// Prints why a node is unhealthy after 12 s, and throws client::UnavailableError after 120 s
+// without the progress of any, or once a node has waited for the operator for 3 s.
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids);
 
 // Names the absent nodes if a majority runs, but none of it is healthy.

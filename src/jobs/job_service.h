@@ -135,6 +135,7 @@ struct JobMetrics {
   std::uint64_t elections_won = 0;
   std::uint64_t replication_rounds = 0;
   std::uint64_t store_errors = 0;
+  std::uint64_t catch_up_record_count = 0;  // Fetched from other nodes while it was not caught up.
 };
 
 // A node serves a client token for this long after a majority has shown no revocation of it.

@@ -117,6 +117,10 @@ class RecordStore {
   // Only the first call reports anything.
   virtual StoreProvenance take_provenance() { return {}; }
 
+  // Returns true if the store is known to hold jobs before they are loaded. Unlike the other
+  // methods, it is called on the event thread, and neither blocks nor throws.
+  [[nodiscard]] virtual bool is_known_to_have_jobs() const { return false; }
+
   // Throws CorruptDataError if another program has modified, replaced or deleted the store's files
   // since they were opened. Reads no data.
   virtual void verify_files() = 0;

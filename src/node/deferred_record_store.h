@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -19,6 +21,12 @@ class DeferredRecordStore final : public RecordStore {
     on_first_record_ = std::move(on_first_record);
   }
 
+  void set_known_to_have_jobs() { is_known_to_have_jobs_ = true; }
+  // These two are thread-safe.
+  [[nodiscard]] bool is_known_to_have_jobs() const override { return is_known_to_have_jobs_; }
+  // Returns the count of records that the first scan has read.
+  [[nodiscard]] std::uint64_t get_loaded_count() const { return loaded_count_; }
+
   void write_records(const std::vector<StoredRecord>& records) override {
     report_record();
     get_store().write_records(records);
@@ -30,7 +38,8 @@ class DeferredRecordStore final : public RecordStore {
     return get_store().find_complete_record(puzzle_hash);
   }
   void scan_records(const std::function<void(StoredRecord)>& on_record) override {
-    get_store().scan_records([&](StoredRecord record) {
+    get_store().scan_records([&, is_first_scan = loaded_count_ == 0](StoredRecord record) {
+      if (is_first_scan) ++loaded_count_;
       report_record();
       on_record(std::move(record));
     });
@@ -64,6 +73,8 @@ class DeferredRecordStore final : public RecordStore {
 
   std::unique_ptr<RecordStore> store_;
   std::function<void()> on_first_record_;
+  std::atomic<bool> is_known_to_have_jobs_ = false;
+  std::atomic<std::uint64_t> loaded_count_ = 0;
 };
 
 }  // namespace neroli

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -33,6 +34,7 @@ constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
 // A node whose store takes longer to open starts its protocols meanwhile, so that the others do not
 // report it as absent. One whose store fails at once never joins.
 constexpr Duration kMaxBlockingOpenDuration = std::chrono::milliseconds(500);
+constexpr const char* kRecordThreadName = "neroli-record";
 constexpr std::chrono::seconds kMaxFinalOperationDuration{4};
 // Other programs can change the free space while the node writes nothing.
 constexpr Duration kDiskMeasurementInterval = std::chrono::seconds(5);
@@ -119,7 +121,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
                         count_task_threads(options_.memory_limit_bytes, options_.thread_count),
                         ThreadPriority::kLow, "neroli-compute"),
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
-      record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
+      record_executor_(io_context, 1, ThreadPriority::kNormal, kRecordThreadName) {
   configure_process();
   if (compute_executor_.get_thread_count() == 1) share_allocator_arena();
   // Short work adds a second thread.
@@ -192,6 +194,9 @@ Node::~Node() {
 void Node::open_record_store() {
   const auto task = std::make_shared<std::packaged_task<void()>>([this] {
     request_low_thread_latency();  // The other threads inherit this from the event thread.
+    pthread_setname_np(pthread_self(), kOpeningThreadName);
+    if (appears_to_have_jobs(data_directory_.get_record_store_path()))
+      record_store_.set_known_to_have_jobs();
     std::optional<StoreNote> note;
     if (!options_.is_temporary) {
       note.emplace(fmt::format("{:016x}:{}", options_.config.cluster_id, options_.node_id),
@@ -209,6 +214,7 @@ void Node::open_record_store() {
           if (const auto failure = record_cluster_use(config_directory_, options_.config))
             spdlog::warn("{}", *failure);
         });
+    pthread_setname_np(pthread_self(), kRecordThreadName);
   });
   store_open_result_ = task->get_future();
   record_executor_.submit_work([task] { (*task)(); }, nullptr);

@@ -33,6 +33,11 @@ class Node {
   // True if start_protocols has yet to wait for the job store.
   [[nodiscard]] bool is_opening_store() const { return store_open_result_.valid(); }
 
+  // Rises while the node loads its store or catches up, and only then.
+  [[nodiscard]] std::uint64_t get_start_progress() const {
+    return record_store_.get_loaded_count() + job_service_->get_metrics().catch_up_record_count;
+  }
+
   // See MemberService::hand_over_searches.
   void hand_over_searches(std::function<void()> completion);
 

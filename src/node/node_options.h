@@ -11,6 +11,9 @@
 
 namespace neroli {
 
+// A thread has this name while it opens the job store, so that a launcher can watch its progress.
+inline constexpr const char* kOpeningThreadName = "neroli-open";
+
 // After SIGTERM, a node hands its part of the running searches over for at most this long.
 inline constexpr std::chrono::seconds kMaxHandoverDuration{60};
 

@@ -242,6 +242,7 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
     const JobMetrics metrics = node.get_job_service().get_metrics();
     body["has_empty_majority"] = metrics.has_empty_majority;
     body["has_records"] = metrics.record_count > 0;
+    body["start_progress"] = node.get_start_progress();
   }
   // It tells the size of other owners' jobs.
   if (principal.role != Role::kDesigner) body["useful_worker_count"] = status.useful_worker_count;

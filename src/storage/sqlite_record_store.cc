@@ -378,6 +378,16 @@ class SqliteRecordStore final : public RecordStore {
 
 }  // namespace
 
+bool appears_to_have_jobs(const std::filesystem::path& path) try {
+  // Far above a store that has only boot records. A restored jobs.db can lack its metadata.
+  constexpr off_t kMaxEmptyStoreSize = off_t{256} << 10;
+  const std::filesystem::path database_path = resolve_database_path(path);
+  return read_store_metadata(database_path).value_or(StoreMetadata{}) != StoreMetadata{} ||
+         StoreFileMonitor::read_stamp(database_path).size > kMaxEmptyStoreSize;
+} catch (const std::runtime_error&) {
+  return false;  // Opening the store reports it.
+}
+
 std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path,
                                                       std::function<void()> restore_directory,
                                                       std::optional<StoreNote> note) {

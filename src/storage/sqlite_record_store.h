@@ -17,4 +17,7 @@ std::unique_ptr<RecordStore> open_sqlite_record_store(
     const std::filesystem::path& path, std::function<void()> restore_directory = [] {},
     std::optional<StoreNote> note = std::nullopt);
 
+// Judges the store at `path` without opening it, by its metadata or its size. False after an error.
+bool appears_to_have_jobs(const std::filesystem::path& path);
+
 }  // namespace neroli

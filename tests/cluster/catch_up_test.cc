@@ -85,21 +85,15 @@ class CatchUpTest : public testing::Test {
     cluster_.get_store(0).set_unreadable(false);
   }
 
-  // Starts node 0 on an unmarked copy of its store. Nodes 1 and 2 serve without `job_id` during the
-  // load, which is a limit in docs/guarantees.md. No job of either side may be lost.
-  void expect_jobs_after_load_of_node_0(const std::string& job_id) {
+  // Starts node 0 on an unmarked copy of its store, and crashes it once during the load.
+  void expect_wait_for_load_of_node_0(const std::string& job_id) {
     cluster_.get_store(0).write_replica_state("");
     start_while_node_0_loads();
-    ASSERT_TRUE(wait_for_health(1, 30s) && wait_for_health(2, 30s));
-    EXPECT_EQ(get_error(cluster_.get_job(2, job_id)), ServiceErrorCode::kNotFound);
-    const std::string later_id = cluster_.solve_job(1, "later").id;
-    cluster_.set_store_hung(0, false);
-    cluster_.wait_until_healthy();
-    for (const std::string& id : {job_id, later_id}) {
-      EXPECT_TRUE(cluster_.wait_until(
-          [&] { return cluster_.count_holders(id, RecordState::kComplete) == 3; }, 30s));
-      for (const NodeId node : {0, 1, 2}) EXPECT_FALSE(get_error(cluster_.get_job(node, id)));
-    }
+    EXPECT_FALSE(wait_for_health(1, 60s));
+    EXPECT_EQ(get_error(cluster_.get_job(2, job_id)), ServiceErrorCode::kUnavailable);
+    cluster_.simulator.crash_node(0);
+    EXPECT_FALSE(wait_for_health(1, 5s));
+    cluster_.simulator.start_node(0);
   }
 
   // Pauses node 1, and restarts the others with the boot record of a process that has replaced it.
@@ -492,7 +486,11 @@ TEST_F(CatchUpTest, EmptyStoresWithoutAPermissionDoNotServeWhileARestoredStoreLo
 TEST_F(CatchUpTest, EmptyStoresWithAPermissionGetTheJobsOfARestoredStoreOnceItHasLoaded) {
   const std::string id = solve_without_node_2_and_stop();
   for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
-  expect_jobs_after_load_of_node_0(id);
+  expect_wait_for_load_of_node_0(id);
+  expect_wait_for_operator(id);
+  end_wait_of_all_nodes(/*may_bootstrap=*/false);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
 }
 
 // Nodes 1 and 2 have bootstrapped a new cluster before the restore.
@@ -501,7 +499,9 @@ TEST_F(CatchUpTest, MarkedStoresWithoutJobsGetTheJobsOfARestoredStoreOnceItHasLo
   const std::string id = lost_cluster.solve_job(0, "small").id;
   stop_all_nodes();
   cluster_.get_store(0) = lost_cluster.get_store(0);
-  expect_jobs_after_load_of_node_0(id);
+  expect_wait_for_load_of_node_0(id);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
 }
 
 TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {

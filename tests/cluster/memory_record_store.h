@@ -107,6 +107,8 @@ class MemoryRecordStore final : public RecordStore {
     note_.bytes = bytes;
   }
 
+  [[nodiscard]] bool is_known_to_have_jobs() const override { return has_job_records(); }
+
   void verify_files() override {
     if (is_unreadable_) throw StorageError("the simulated job store is unreadable");
     if (is_corrupt_) throw CorruptDataError("the simulated job store is corrupt");

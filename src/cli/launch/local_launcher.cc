@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -28,7 +29,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::chrono::seconds kStartTimeout{120};
+constexpr std::chrono::seconds kStartTimeout{120};  // Without progress.
+constexpr std::chrono::seconds kProgressPollInterval{5};
 constexpr std::chrono::seconds kReloadTimeout{20};
 // A node can hold its pid file but not be visible: before its exec, and during its exit.
 constexpr std::chrono::seconds kInvisibleProcessTimeout{10};
@@ -240,12 +242,23 @@ class LocalLauncher final : public NodeLauncher {
     return true;
   }
 
+  // A node serves no HTTP while it opens its store, which takes as long as the store is large.
   std::vector<LaunchFailure> wait_until_reachable(std::vector<NodeId> pending_ids) {
-    const Clock::time_point deadline = Clock::now() + kStartTimeout;
+    Clock::time_point deadline = Clock::now() + kStartTimeout;
+    Clock::time_point progress_poll_time = Clock::now() + kProgressPollInterval;
+    std::map<NodeId, std::uint64_t> switch_counts;
     std::vector<LaunchFailure> failures;
     while (!pending_ids.empty()) {
       std::this_thread::sleep_for(kPollInterval);
       const std::vector<NodeStatus> statuses = probe_nodes(cluster_.config, pending_ids);
+      if (Clock::now() >= progress_poll_time) {
+        progress_poll_time = Clock::now() + kProgressPollInterval;
+        for (const NodeProcess& process : find_node_processes(cluster_, pending_ids)) {
+          const std::uint64_t count = process.count_context_switches(kOpeningThreadName);
+          if (std::exchange(switch_counts[process.node_id], count) != count)
+            deadline = Clock::now() + kStartTimeout;
+        }
+      }
       std::vector<NodeId> unreachable_ids;
       for (std::size_t index = 0; index < statuses.size(); ++index) {
         if (statuses[index].state != NodeState::kUnreachable) continue;

@@ -11,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "base/errors.h"
 #include "puzzle/text.h"
 #include "storage/file_descriptor.h"
 
@@ -68,6 +69,23 @@ bool NodeProcess::has_signal_handler(int signal_number) const {
     }
   }
   return false;
+}
+
+std::uint64_t NodeProcess::count_context_switches(std::string_view thread_name) const try {
+  const std::filesystem::path task_directory = get_process_path(directory) / "task";
+  std::uint64_t total_count = 0;
+  for (const std::string& thread_id : list_directory_names(task_directory)) {
+    std::ifstream status(task_directory / thread_id / "status");
+    std::string word;
+    if (!(status >> word >> word) || word != thread_name) continue;
+    while (status >> word) {
+      std::uint64_t count = 0;
+      if (word.ends_with("voluntary_ctxt_switches:") && status >> count) total_count += count;
+    }
+  }
+  return total_count;
+} catch (const StorageError&) {
+  return 0;  // The process has ended.
 }
 
 std::vector<NodeProcess> find_node_processes(const ManagedCluster& cluster,

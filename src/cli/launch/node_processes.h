@@ -31,6 +31,8 @@ struct NodeProcess {
   // Returns false if the process has ended, or this one may not signal it.
   [[nodiscard]] bool send_signal(int signal_number) const;
   [[nodiscard]] bool has_signal_handler(int signal_number) const;
+  // Returns how often the threads with that name have left a core. It stands still while they hang.
+  [[nodiscard]] std::uint64_t count_context_switches(std::string_view thread_name) const;
 };
 
 // Returns each visible `neroli node` whose descriptor 3 is the pid file of one of `node_ids`. If

@@ -90,7 +90,9 @@ void continue_pull(const std::shared_ptr<Pull>& pull) {
         if (elapsed_time < kMaxPartTime / 2)
           max_bytes = std::min(2 * max_bytes, kMaxRecordBytesPerMessage);
         if (elapsed_time > kMaxPartTime) max_bytes = std::max(max_bytes / 2, kMinPartBytes);
-        pull->context.replica.merge_records(std::move(*records), [pull](bool is_synced) {
+        const std::size_t count = pull->context.replica.is_caught_up() ? 0 : records->size();
+        pull->context.replica.merge_records(std::move(*records), [pull, count](bool is_synced) {
+          if (is_synced) pull->context.metrics.catch_up_record_count += count;
           is_synced ? continue_pull(pull) : pull->callback(false);
         });
       };

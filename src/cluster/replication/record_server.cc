@@ -118,6 +118,12 @@ RecordServer::RecordServer(RecordContext context, const Membership& membership,
           return replica_query_.request_replica_query(origin, request.replica_query(),
                                                       std::move(reply));
         }
+        if (request.has_summary() && !request.has_boot_digest() &&
+            context_.replica.has_unloaded_jobs()) {
+          wire::RecordReply message;
+          message.set_has_unloaded_jobs(true);
+          return reply(message.SerializeAsString());
+        }
         context_.replica.run_after_first_load(
             [this, request = std::move(request), reply = std::move(reply)]() mutable {
               answer_request(std::move(request), reply);
@@ -131,10 +137,7 @@ void RecordServer::answer_request(wire::RecordRequest request,
   // A node with a hung or damaged store still receives offers: they stop the searches that it no
   // longer drives.
   const bool can_answer = request.has_offer() ? replica.has_index() : replica.is_readable();
-  // A hung store still shows that it has no job, because a cluster without jobs would wait for it.
-  const bool is_empty_summary =
-      request.has_summary() && replica.is_loaded() && replica.get_index().get_record_count() == 0;
-  if (!can_answer && !is_empty_summary) return reply({});
+  if (!can_answer) return reply({});
   // A slow store would otherwise queue without a bound. The sender offers again if it needs this
   // node, and anti-entropy fetches the rest.
   if (!request.offer().records().empty() && replica.is_write_queue_full()) return reply({});

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxUnwrittenEndedBytes = std::size_t{1} << 20;
 Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metrics,
                  Listener listener)
     : environment_(environment),
+      store_(store),
       metrics_(metrics),
       listener_(std::move(listener)),
       store_queue_(environment, store, metrics,

@@ -51,6 +51,9 @@ class Replica {
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   // True once the first load has succeeded.
   [[nodiscard]] bool has_index() const { return has_index_; }
+  [[nodiscard]] bool has_unloaded_jobs() const {
+    return !has_index_ && store_.is_known_to_have_jobs();
+  }
   [[nodiscard]] bool is_readable() const { return is_loaded_ && !is_hung_; }
   // True if the store is readable and its last write has succeeded.
   [[nodiscard]] bool is_writable() const { return is_readable() && !has_failed_write_; }
@@ -144,6 +147,7 @@ class Replica {
   void update_metrics();
 
   Environment& environment_;
+  const RecordStore& store_;  // Only store_queue_ accesses its data.
   JobMetrics& metrics_;
   Listener listener_;
   StoreQueue store_queue_;

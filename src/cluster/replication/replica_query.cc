@@ -7,6 +7,12 @@
 #include "base/probe.h"
 
 namespace neroli {
+namespace {
+
+// Covers a restart or a pause of a node that loads its store.
+constexpr Duration kLoadingNodeTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 void ReplicaQuery::request_replica_query(NodeId requester_id,
                                          const wire::ReplicaQueryRequest& request,
@@ -37,6 +43,9 @@ void ReplicaQuery::start_first_round() {
                     .timeout = kReplicaQueryRoundTimeout,
                     .is_sufficient = is_sufficient},
                    [this](SummaryResult result) {
+                     if (result.has_unloaded_jobs)
+                       load_deadline_ =
+                           context_.environment.clock->get_time() + kLoadingNodeTimeout;
                      std::erase_if(result.summaries,
                                    [](const auto& entry) { return !entry.second.is_countable; });
                      start_second_round(std::move(result));
@@ -62,7 +71,13 @@ void ReplicaQuery::start_second_round(SummaryResult first_round) {
         });
         const bool is_complete = result.summaries.size() == first_summaries.size();
         if (!is_complete) record_probe("replica_query_source_dropped");
-        finish_replica_query(result, is_complete);
+        // The loading store may be a restored one, and the only one with the cluster's jobs.
+        const bool awaits_load =
+            context_.environment.clock->get_time() < load_deadline_ &&
+            std::ranges::all_of(
+                result.summaries,
+                [](const auto& entry) { return entry.second.root_digest == kEmptyRootDigest; });
+        finish_replica_query(result, is_complete && !awaits_load);
       });
 }
 

@@ -49,6 +49,8 @@ class ReplicaQuery {
   const Membership& membership_;
   std::vector<Request> active_requests_;  // Of the replica query in progress.
   std::vector<Request> waiting_requests_;
+  // Until then, a node that has reported unloaded jobs is not absent for stores without a job.
+  TimePoint load_deadline_ = TimePoint::min();
 };
 
 }  // namespace neroli

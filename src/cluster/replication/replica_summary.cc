@@ -57,8 +57,10 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
 
   const auto summaries = std::make_shared<ReplicaSummaries>();
   const auto tally = std::make_shared<BootRecordTally>(request.boot_table);
-  const auto add_reply = [summaries, tally](NodeId node, const GatherReply& gather_reply) {
+  const auto has_unloaded_jobs = std::make_shared<bool>();
+  const auto add_reply = [=](NodeId node, const GatherReply& gather_reply) {
     const auto reply = parse_message<wire::RecordReply>(gather_reply.payload);
+    *has_unloaded_jobs |= reply.has_unloaded_jobs();
     if (!reply.has_summary()) return;
     tally->add_reply(node, reply);
     (*summaries)[node] = {get_replica_boot_id(gather_reply.boot_id, reply),
@@ -68,22 +70,23 @@ void gather_summaries(Gatherer& gatherer, SummaryRequest request,
                           reply.summary().has_succeeded(),
                           reply.summary().is_established()};
   };
-  gatherer.gather_replies({.service = GatherService::kRecords,
-                           .targets = std::move(request.targets),
-                           .payload = message.SerializeAsString(),
-                           .timeout = request.timeout,
-                           .is_sufficient =
-                               [summaries, is_sufficient = std::move(request.is_sufficient)](
-                                   const GatherReplies& replies) {
-                                 return is_sufficient && is_sufficient(*summaries, replies);
-                               },
-                           .on_reply = add_reply},
-                          [summaries, tally, callback = std::move(callback)](const GatherReplies&) {
-                            for (auto& [node, summary] : *summaries) {
-                              if (tally->is_superseded(node)) summary.is_countable = false;
-                            }
-                            callback({std::move(*summaries), tally->get_merged_table()});
-                          });
+  gatherer.gather_replies(
+      {.service = GatherService::kRecords,
+       .targets = std::move(request.targets),
+       .payload = message.SerializeAsString(),
+       .timeout = request.timeout,
+       .is_sufficient =
+           [summaries,
+            is_sufficient = std::move(request.is_sufficient)](const GatherReplies& replies) {
+             return is_sufficient && is_sufficient(*summaries, replies);
+           },
+       .on_reply = add_reply},
+      [=, callback = std::move(callback)](const GatherReplies&) {
+        for (auto& [node, summary] : *summaries) {
+          if (tally->is_superseded(node)) summary.is_countable = false;
+        }
+        callback({std::move(*summaries), tally->get_merged_table(), *has_unloaded_jobs});
+      });
 }
 
 wire::RecordReply encode_summary_result(const SummaryResult& result) {

@@ -37,8 +37,9 @@ struct SummaryRequest {
 };
 
 struct SummaryResult {
-  ReplicaSummaries summaries;  // Omits the nodes whose store is not readable.
-  BootTable boot_table;        // Merged from the request and all replies.
+  ReplicaSummaries summaries;      // Omits the nodes whose store is not readable.
+  BootTable boot_table;            // Merged from the request and all replies.
+  bool has_unloaded_jobs = false;  // One of the omitted nodes has said so.
 };
 
 void gather_summaries(Gatherer& gatherer, SummaryRequest request,
