@@ -1197,6 +1197,7 @@ components:
         has_empty_majority:
           type: boolean
           description: This node waits for `cluster recover` or `cluster bootstrap`. Only for an admin.
+        start_progress: {type: integer, format: int64, description: Rises while this node loads or catches up. Only for an admin.}
         has_records: {type: boolean, description: This node's job store has a record. Only for an admin.}
         awaited_node_ids:
           type: array
