@@ -28,6 +28,7 @@ paths:
         - $ref: "#/components/parameters/target"
         - $ref: "#/components/parameters/board_size"
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/file_stem"
         - name: max_positions
           in: query
           description: The job fails once it has found more positions than this. 0 is no limit.
@@ -326,6 +327,7 @@ paths:
         - $ref: "#/components/parameters/target"
         - $ref: "#/components/parameters/board_size"
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/file_stem"
         - name: estimate
           in: query
           description: Add the fields `estimated_*` to the first 10 puzzles. Each takes about 0.2 s.
@@ -653,6 +655,11 @@ components:
       name: name
       in: query
       description: The name of a puzzle that gives none.
+      schema: {type: string}
+    file_stem:
+      name: file_stem
+      in: query
+      description: The file's name, which can give a car list's size. The default is `name`.
       schema: {type: string}
     limit:
       name: limit

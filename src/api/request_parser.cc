@@ -51,6 +51,7 @@ constexpr auto kReadParameters = std::to_array<ParameterType>({
     {"target", json::value_t::string},
     {"board_size", json::value_t::number_float},
     {"name", json::value_t::string},
+    {"file_stem", json::value_t::string},
 });
 constexpr auto kJobParameters = std::to_array<ParameterType>({
     {"max_positions", json::value_t::number_float},
@@ -121,6 +122,7 @@ bool parse_flag(const Parameters& values, const std::string& name) {
 ReadOptions parse_read_options(Parameters values) {
   ReadOptions options;
   options.default_name = values["name"].empty() ? "puzzle" : replace_invalid_utf8(values["name"]);
+  options.file_stem = replace_invalid_utf8(values["file_stem"]);
   if (!values["format"].empty()) options.format = parse_format(values["format"]);
   if (!values["metric"].empty()) options.metric = parse_metric(values["metric"]);
   if (!values["kind"].empty()) options.kind = parse_kind(values["kind"]);

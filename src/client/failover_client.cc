@@ -154,6 +154,7 @@ bool FailoverClient::refresh_endpoints() {
 
 void FailoverClient::switch_node() {
   connection_.reset();
+  ++switch_count_;
   endpoint_index_ = (endpoint_index_ + 1) % access_.endpoints.size();
 }
 

@@ -71,6 +71,7 @@ class FailoverClient {
 
   // Makes the next request go to another node.
   void switch_node();
+  [[nodiscard]] std::size_t get_switch_count() const { return switch_count_; }
   // Makes it go to the node at `address`. Precondition: an endpoint has that address.
   void select_node(const NetworkAddress& address);
 
@@ -95,7 +96,8 @@ class FailoverClient {
   ClusterAccess access_;
   std::string token_;
   std::size_t endpoint_index_ = 0;
-  bool has_slow_link_ = false;  // The replies of most nodes of one pass have been too slow.
+  std::size_t switch_count_ = 0;  // Includes those within send_request.
+  bool has_slow_link_ = false;    // The replies of most nodes of one pass have been too slow.
   std::unique_ptr<HttpConnection> connection_;  // To endpoints[endpoint_index_], or null.
 };
 

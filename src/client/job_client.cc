@@ -42,6 +42,7 @@ class RetryPolicy {
 
   void record_progress() {
     failure_count_ = 0;
+    first_switch_count_ = cluster_.get_switch_count();
     backoff_ = kInitialBackoff;
   }
 
@@ -60,11 +61,12 @@ class RetryPolicy {
             ? Clock::duration::zero()
             : outage_duration_ +
                   std::min<Clock::duration>(failure_time_ - previous_time, kMaxFailureInterval);
-    if (failure_count_ >= cluster_.get_attempts_per_pass() &&
+    cluster_.switch_node();
+    // The pass includes the nodes that have not answered at all.
+    if (cluster_.get_switch_count() - first_switch_count_ >= cluster_.get_attempts_per_pass() &&
         outage_duration_ > cluster_.get_retry_timeout()) {
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_error));
     }
-    cluster_.switch_node();
     std::this_thread::sleep_for(backoff_);
     backoff_ = std::min(2 * backoff_, kMaxBackoff);
   }
@@ -78,6 +80,7 @@ class RetryPolicy {
   FailoverClient& cluster_;
   std::map<std::size_t, std::size_t> refusal_counts_;  // By the index of the entry.
   std::size_t failure_count_ = 0;
+  std::size_t first_switch_count_ = cluster_.get_switch_count();
   Clock::time_point failure_time_;
   Clock::duration outage_duration_{};
   milliseconds backoff_ = kInitialBackoff;

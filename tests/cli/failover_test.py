@@ -193,6 +193,11 @@ class FailoverTest(MockClusterCase):
         self.replies = [create_batch_reply(503)] * 2 + [create_batch_reply(202)]
         self.run_neroli("submit", PARKING, "--timeout", 1)
 
+    def test_nodes_without_a_reply_count_toward_the_pass_of_failed_entries(self):
+        self.replies = [(None, None), (None, None), create_batch_reply(503)] * 3
+        self.run_neroli("submit", PARKING, "--timeout", 0, expected_status=3)
+        self.assertEqual(len(self.requests), 6)
+
     def test_pause_of_the_client_is_no_outage(self):
         self.delay_seconds = 0.5
         self.replies = [(503, ERROR)] * 3 + [create_batch_reply(202)]

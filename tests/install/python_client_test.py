@@ -68,6 +68,8 @@ class ClientTest(CommandTest):
         job = self.client.submit_job(path, wait=60)
         [expected] = self.run_json("solve", path)
         self.assertEqual((job["name"], job["result"]), (expected["name"], expected["result"]))
+        job = self.client.submit_job(path, wait=60, name="Larger than the 5x5")
+        self.assertEqual((job["name"], job["result"]), ("Larger than the 5x5", expected["result"]))
 
     def test_key_selects_the_job_and_a_list_has_all_pages(self):
         def submit_job(index):

@@ -68,6 +68,24 @@ class SignOutTest(PageTest):
             self.sign_out()
             self.enter_token(self.token)
 
+    def test_tab_that_follows_a_sign_out_late_leaves_the_items_of_the_next_session(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", SECRET_TEXT)
+        # Like a frozen tab, this one does not see the sign-out.
+        browser.run_script(
+            "const cookie = document.cookie;"
+            "Object.defineProperty(document, 'cookie', {value: cookie, configurable: true})"
+        )
+        with browser.open_other_tab(self.urls[0]):
+            self.enter_token(self.token)
+            browser.find_visible("#editor-view")
+            self.sign_out()
+            self.enter_token(self.token)
+            browser.find_visible("#editor-view")
+        browser.run_script("delete document.cookie")
+        browser.wait_for_text("#token-error", "Another tab has removed the token")
+        self.assertIn("Secret", browser.run_script("return JSON.stringify(localStorage)"))
+
     def test_back_does_not_return_to_the_session_of_a_host_without_shared_cookies(self):
         browser = self.browser
         browser.find_visible("#editor-view")

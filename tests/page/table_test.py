@@ -153,6 +153,26 @@ class TableTest(PageTest):
             ["chosen"],
         )
 
+    def test_cancel_of_queued_jobs_spares_a_search_that_is_listed_as_queued(self):
+        self.submit_files(LARGE_PUZZLE)
+        self.browser.wait_for_value(lambda: self.list_jobs()[0]["state"], "running")
+        # A node lists a search as queued while its driver pauses.
+        self.browser.run_script(
+            "const send = fetch;"
+            "window.fetch = (url, options) => send(options.method === 'POST' ? url :"
+            " String(url).replace('state=queued', 'state=running'), options)"
+        )
+        self.open_table("state=queued")
+        self.browser.click_element("#cancel-table")
+        self.browser.driver.switch_to.alert.accept()
+        self.browser.wait_for_value(
+            lambda: self.browser.run_script(
+                "return performance.getEntries().some(({name}) => name.includes('batch/cancel'))"
+            ),
+            True,
+        )
+        self.assertEqual(self.list_jobs()[0]["state"], "running")
+
     def test_filtered_list_shows_a_cancellation_without_its_next_poll(self):
         browser = self.browser
         job_ids = [self.submit_files(LARGE_PUZZLE)[0] for _ in range(2)]

@@ -9,6 +9,8 @@ import { Store, sharedStore, tabStore } from "./storage.js";
 const SESSION_KEY = "neroli-session";
 const LEAVE_TIME_KEY = "neroli-leave-time";
 const MESSAGE_KEY = "neroli-message";
+// The session that has opened its user's items last, without its token.
+const OWNER_KEY = "neroli-item-owner";
 const SIGN_OUT_COOKIE = "neroli-sign-out";
 const COOKIE_SECONDS = 400 * 24 * 3600;
 // The browser rounds its clocks.
@@ -24,6 +26,8 @@ const readSignOutMarker = () =>
     .filter((cookie) => cookie.startsWith(`${SIGN_OUT_COOKIE}=`))
     .sort()
     .join();
+
+const formatItemOwner = (marker) => JSON.stringify([session.userName, marker]);
 
 function changeSignOutMarker() {
   const value = crypto.getRandomValues(new Uint32Array(2)).join("-");
@@ -96,6 +100,7 @@ function adoptUnownedItems() {
 // Precondition: this document has not opened the items of another user.
 export async function openUserItems() {
   selectUserItems();
+  rememberedSessions.writeItem(OWNER_KEY, formatItemOwner(session.marker));
   for (const token of [session.token, ...rejectedTokens.splice(0)]) await unsealItems(token);
   adoptUnownedItems();
 }
@@ -112,6 +117,8 @@ export function discardSession() {
 async function closeUserItems() {
   if (getUserName() === null) return true;
   selectUserItems();
+  if (rememberedSessions.readItem(OWNER_KEY) === formatItemOwner(session.marker))
+    rememberedSessions.writeItem(OWNER_KEY, null);
   return await sealItems(session.token);
 }
 
@@ -136,7 +143,9 @@ export async function signOut() {
 
 // Precondition: hasSessionEnded().
 export async function followSignOut() {
-  await closeUserItems();
+  // A frozen tab can wake after its user has signed in again.
+  if (rememberedSessions.readItem(OWNER_KEY) !== formatItemOwner(readSignOutMarker()))
+    await closeUserItems();
   leavePage("Another tab has removed the token.");
 }
 

@@ -36,7 +36,7 @@ function formatBatchBody(key, items) {
 }
 
 // Posts `items` as the list `key` to /v1/batch/`operation`. Returns a {status, job | error} for each.
-async function requestBatch(operation, key, items, signal) {
+async function requestBatch(operation, key, items, signal, query) {
   const replies = [];
   while (replies.length < items.length) {
     const { entries } = await requestJson(`v1/batch/${operation}`, {
@@ -45,6 +45,7 @@ async function requestBatch(operation, key, items, signal) {
       body: formatBatchBody(key, items.slice(replies.length)),
       timeoutMs: items.length > 1 ? BULK_TIMEOUT_MS : undefined,
       signal,
+      query,
     });
     // A full batch refuses its last entries, so the next request starts with the first of them.
     const errors = entries.map(({ status, error }) => error && new ApiError(status, error));
@@ -57,9 +58,14 @@ async function requestBatch(operation, key, items, signal) {
 
 export const readJobs = (jobIds, signal) => requestBatch("get", "ids", jobIds, signal);
 
-// Throws unless each job is cancelled, has ended or is deleted.
-export async function cancelJobs(jobIds) {
-  const replies = await requestBatch("cancel", "ids", jobIds);
+// Throws unless each job is cancelled, has ended or is deleted. A list shows a search that has
+// paused as queued, so `sparesStarted` cancels only the jobs that have not started.
+export async function cancelJobs(jobIds, sparesStarted = false) {
+  const query = sparesStarted ? { state: "queued" } : undefined;
+  const replies = await requestBatch("cancel", "ids", jobIds, undefined, query);
+  const sparedCount = replies.filter(({ job }) => job?.state === "queued").length;
+  if (sparedCount > 0)
+    throw new Error(`Not cancelled: ${formatQuantity(sparedCount, "job")} may have started.`);
   const refusals = replies.filter(({ status, error }) => error && status !== 410);
   if (refusals.length === 0) return;
   const jobCount = formatQuantity(refusals.length, "job");

@@ -164,5 +164,7 @@ actions.bindAction("cancel-table", async () => {
       `The table shows ${formatCount(shownIds.length)}.`
     : `Cancel ${formatQuantity(shownIds.length, "unfinished job")}?`;
   if (!confirm(question)) return;
-  await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds).finally(refreshJobList);
+  const jobIds = filter ? await listActiveJobIds(filter) : shownIds;
+  const sparesStarted = Boolean(filter?.state) && !filter.state.includes("running");
+  await cancelJobs(jobIds, sparesStarted).finally(refreshJobList);
 });

@@ -116,9 +116,8 @@ class Client:
         content_type = "text/plain"
         if isinstance(puzzle, Path):
             body = puzzle.read_bytes()
-            options["name"] = options.get("name") or os.fsencode(puzzle.stem).decode(
-                errors="replace"
-            )
+            stem = os.fsencode(puzzle.stem).decode(errors="replace")
+            options["file_stem" if options.get("name") else "name"] = stem
         elif isinstance(puzzle, str):
             body = puzzle.encode()
         else:

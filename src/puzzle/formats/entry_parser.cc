@@ -76,6 +76,10 @@ class EntryParser {
   }
 
  private:
+  [[nodiscard]] const std::string& get_file_stem() const {
+    return options_.file_stem.empty() ? file_entry_.name : options_.file_stem;
+  }
+
   void emit_entry(PuzzleEntry entry) {
     ++entry_count_;
     on_entry_(std::move(entry));
@@ -125,7 +129,7 @@ class EntryParser {
     if (find_csv_header(lines_) == lines_.size() && begins_with_car_lines(lines_))
       return add_car_lines();
     check_puzzle_size(text_);
-    add_entry(file_entry_, [&] { return import_car_list(lines_, file_entry_.name, options_); });
+    add_entry(file_entry_, [&] { return import_car_list(lines_, get_file_stem(), options_); });
   }
 
   PuzzleEntry import_whole_file(const std::function<PuzzleDefinition()>& parse_definition) {
@@ -188,7 +192,7 @@ class EntryParser {
     const auto lots = split_car_lines(lines_);
     for (const std::span<const TextLine> lot : lots) {
       add_entry(make_pack_entry(lot.front().number, lots.size()), [&] {
-        return ImportedPuzzle{.definition = import_car_lines(lot, file_entry_.name, options_)};
+        return ImportedPuzzle{.definition = import_car_lines(lot, get_file_stem(), options_)};
       });
     }
   }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <ranges>
 
 #include "puzzle/formats/outer_line.h"
 #include "puzzle/formats/prose.h"
@@ -252,6 +254,40 @@ bool can_have_row(const TextLine& line, const BoundedGrid& grid, const ReadOptio
   });
 }
 
+// Returns the first `cell_count` characters of `text` that are no separators, if they can be a row.
+std::optional<std::string> join_leading_cells(std::string_view text, std::size_t cell_count) {
+  const std::string cells = fmt::to_string(fmt::join(split_fields(text, " \t,;"), ""));
+  if (cells.size() < cell_count || cells.find_first_not_of("-_#") >= cell_count)
+    return std::nullopt;
+  return cells.substr(0, cell_count);
+}
+
+// Returns the line up to which the omitted `lines`, nearest first, begin with further rows of the
+// lot `grid`, whatever their labels, spaces and comments. Hardly any words consist of vehicles.
+const TextLine* find_further_lot_row(std::ranges::range auto lines, bool is_above,
+                                     const BoundedGrid& grid) {
+  const auto& rows = grid.drawing.rows;
+  const TextLine& neighbor = is_above ? rows.front() : rows.back();
+  if (neighbor.number != (is_above ? grid.drawing_lines.front() : grid.drawing_lines.back()).number)
+    return nullptr;  // A rule or an exit marker is between them.
+  const std::vector<RowCells> cells = split_drawing_cells(rows);
+  std::deque<std::string> texts;
+  for (const RowCells& row : cells) texts.push_back(fmt::to_string(fmt::join(row, "")));
+  for (const TextLine& line : lines) {
+    std::optional<std::string> text = join_leading_cells(line.text, cells.front().size());
+    if (!text) break;
+    texts.insert(is_above ? texts.begin() : texts.end(), std::move(*text));
+    std::vector<TextLine> extended_rows;
+    for (const std::string& row : texts) extended_rows.push_back({.text = row});
+    try {
+      if (can_be_lot(read_drawing_cells(extended_rows))) return &line;
+    } catch (const PuzzleError&) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
 // Sets `ambiguity` if `lines`, which have no certain text, have a second reading.
 GridReading choose_reading(LineSpan lines, bool has_title, const ReadOptions& options,
                            std::optional<Diagnostic>& ambiguity) {
@@ -303,6 +339,16 @@ BoundedGrid find_grid_bounds(LineSpan lines, const ReadOptions& options) {
 void check_no_row_in_text(const BoundedGrid& grid, const ReadOptions& options) {
   for (const TextLine& line : grid.text_lines) {
     if (can_have_row(line, grid, options)) throw PuzzleError(make_annotation_error(line));
+  }
+  const LineSpan lines = grid.text_lines;
+  if (lines.empty()) return;
+  const auto first_below =
+      std::ranges::lower_bound(lines, grid.drawing_lines.front().number, {}, &TextLine::number);
+  for (const TextLine* line :
+       {find_further_lot_row(LineSpan(lines.begin(), first_below) | std::views::reverse,
+                             /*is_above=*/true, grid),
+        find_further_lot_row(LineSpan(first_below, lines.end()), /*is_above=*/false, grid)}) {
+    if (line != nullptr) throw PuzzleError(make_annotation_error(*line));
   }
 }
 

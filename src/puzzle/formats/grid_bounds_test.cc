@@ -187,6 +187,18 @@ TEST(GridBoundsTest, NamesAMistypedOrFramedRowThatHasAComment) {
   EXPECT_THAT(parse_error("BCD top row\nE.FG\nHHI.\nHHJK"), HasSubstr("line 1: "));
 }
 
+TEST(GridBoundsTest, DropsNoRowOfALotForASpaceOrAComment) {
+  for (const char* text :
+       {"..B.CC\n..BDEF\nGAADEF>\nG...HI\nG...HI\nJJJ KKI",
+        ".BB.CC\nDEEFFG\nDAA.HG>\nDIJ.HG\n.IJ.KK\n. ILLMM",
+        "J JRRII\nHHHooQ\nBCGAAQ>\nBCGNOo\nDMMNOP\nDLLKKP",
+        "Card 7\nCC.EE\nHHBBB\nXX...>\nIDDGA\nIFFGA ok",
+        "Card 7\n77733 (red)\n.....\n.XX..>\n.....\n.....", "......\n.XX...>\n......\n...aaa exit",
+        ".,.,.,f,f,f exit\n.,.,.,.,.,.\n.,X,X,.,.,. >\n.,.,.,.,.,."}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be a row together with text")) << text;
+  }
+}
+
 TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {
   for (const char* text : {"#DIV/0!,1,3\n7,2,5\n8,0,6", "4,1,3\n7,0,5\n8,#REF!,6"})
     EXPECT_THAT(parse_error(text), HasSubstr("\"#")) << text;

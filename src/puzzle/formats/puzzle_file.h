@@ -38,6 +38,7 @@ struct ReadOptions {
   std::optional<PuzzleKind> kind{};           // --kind: for a bare grid.
   std::optional<int> board_size{};            // --board-size: for a CSV car list.
   std::string default_name{};                 // Replaces the stem of the path, if not empty.
+  std::string file_stem{};  // If not empty, a board size comes from it, and not from the name.
   bool has_csv_media_type = false;  // Acts like the extension .csv on a text with a CSV header.
 };
 
