@@ -55,8 +55,8 @@ class DeletionReport {
     print_error(
         fmt::format("the deletion is permanent, but not confirmed by {}, whose files may still "
                     "hold the jobs; repeat the command once the cluster reaches every machine and "
-                    "no node has *.corrupt* files. If a machine has left for good, erase its data "
-                    "directory, and add --forget-absent",
+                    "no node has *.corrupt* files. If machines have left for good, erase the data "
+                    "directories of all departed nodes and workers, and add --forget-absent",
                     fmt::join(names, ", ")));
     return std::max(exit_status_, ExitStatus::kFailure);
   }

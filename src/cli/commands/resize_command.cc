@@ -97,8 +97,8 @@ class ResizeCommand {
     if (removed_ids_.empty()) return;
     fmt::print(
         "Removed node {}. Delete the data directory of each, if its file `identity` names cluster "
-        "{}: it keeps every job, also those that are deleted later. Then run `neroli delete "
-        "--forget-absent`.\n",
+        "{}: it keeps every job, also those that are deleted later. Once those of all departed "
+        "workers are deleted too, run `neroli delete --forget-absent`.\n",
         fmt::join(removed_ids_, ", "), format_cluster_id(config.cluster_id));
   }
 
