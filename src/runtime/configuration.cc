@@ -79,6 +79,11 @@ bool Configuration::is_departing(NodeId id) const {
          (phase_ == ResizePhase::kLeaving && node->change == NodeChange::kLeaves);
 }
 
+bool Configuration::is_provisional(NodeId id) const {
+  return phase_ == ResizePhase::kJoining && contains(id) &&
+         find_node(id)->change == NodeChange::kJoins;
+}
+
 bool Configuration::is_quorum(std::span<const NodeId> ids) const {
   return std::ranges::all_of(voter_sets_,
                              [&](const auto& voter_ids) { return is_majority(ids, voter_ids); });

@@ -61,6 +61,9 @@ class Configuration {
   [[nodiscard]] const ConfiguredNode* find_node(NodeId id) const;
   // True if the node has left, or no longer votes because it is about to leave.
   [[nodiscard]] bool is_departing(NodeId id) const;
+  // True if the node joins by a resize that can still be abandoned, which would remove it without a
+  // handover. It therefore gets no job, range or copy.
+  [[nodiscard]] bool is_provisional(NodeId id) const;
 
   // Returns the old nodes, the new ones, or in kJoint both. Each set is ascending.
   [[nodiscard]] const std::vector<std::vector<NodeId>>& get_voter_sets() const {

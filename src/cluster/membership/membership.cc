@@ -137,7 +137,9 @@ std::vector<NodeId> Membership::list_live_machines() const {
 
 std::vector<NodeId> Membership::list_search_machines() const {
   std::vector<NodeId> ids = list_live_machines();
-  std::erase_if(ids, [this](NodeId id) { return opening_node_ids_.contains(id); });
+  std::erase_if(ids, [this](NodeId id) {
+    return opening_node_ids_.contains(id) || environment_.configuration->is_provisional(id);
+  });
   return ids;
 }
 

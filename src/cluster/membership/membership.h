@@ -56,7 +56,8 @@ class Membership {
   }
   // Returns the live nodes and workers, by their positions in the roster.
   [[nodiscard]] std::vector<NodeId> list_live_machines() const;
-  // The same without the nodes that still open their job store, which can exit without a handover.
+  // The same without the nodes that can exit without a handover: the provisional ones, and those
+  // that still open their job store.
   [[nodiscard]] std::vector<NodeId> list_search_machines() const;
   // Returns true if this node coordinates and `node` last replied as ready under `boot_id`.
   [[nodiscard]] bool is_process_ready(NodeId node, BootId boot_id) const;

@@ -92,22 +92,24 @@ void Assignments::choose_drivers(std::size_t job_count,
   const ProcessId self{environment.node_id, environment.boot_id};
   std::vector<ProcessId> drivers;
   const Configuration& configuration = *environment.configuration;
-  const bool is_departing = configuration.is_departing(self.node_id);
-  if (context_.replica.is_ready() && !is_departing) drivers.push_back(self);
+  const auto is_lasting = [&](NodeId node) {
+    return !configuration.is_departing(node) && !configuration.is_provisional(node);
+  };
+  if (context_.replica.is_ready() && is_lasting(self.node_id)) drivers.push_back(self);
   const std::size_t jobs_per_driver =
       std::max(kMinJobsPerDriver, environment.get_node_count() / kNodesPerJobOfDriver);
   const std::size_t driver_count = std::max(
       {job_count / jobs_per_driver,
        std::min(job_count / kMinLargeJobsPerDriver, environment.get_node_count() / kNodesPerDriver),
        std::size_t{1}});
-  const std::vector<NodeId> neighbors = is_departing
-                                            ? configuration.get_node_ids()
-                                            : list_node_neighbors(configuration, self.node_id);
+  const std::vector<NodeId> neighbors = is_lasting(self.node_id)
+                                            ? list_node_neighbors(configuration, self.node_id)
+                                            : configuration.get_node_ids();
   std::vector<NodeId> candidates;
   for (std::size_t count = 0; count < neighbors.size(); ++count) {
     if (drivers.size() + candidates.size() == driver_count) break;
     const NodeId node = neighbors[next_neighbor_index_++ % neighbors.size()];
-    if (membership_.get_state(node) == NodeState::kReady && !configuration.is_departing(node))
+    if (membership_.get_state(node) == NodeState::kReady && is_lasting(node))
       candidates.push_back(node);
   }
   if (candidates.empty()) return callback({self});

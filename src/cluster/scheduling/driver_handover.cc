@@ -34,6 +34,7 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
     std::size_t hash = handover.attempt_id;
     boost::hash_combine(hash, node);
     return std::tuple(environment.configuration->is_departing(node),
+                      environment.configuration->is_provisional(node),
                       get_row(node) == get_row(handover.driver_id), hash);
   });
   wire::SchedulerRequest request;
