@@ -26,7 +26,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   const wire::SearchState& state = table.get_state();
   Round& round = *round_;
   round.plan = std::move(plan);
-  round.log = std::make_unique<RoundLog>(log_, node_, table.get_slot(), round.plan);
+  round.log = std::make_unique<RoundLog>(log_, node_, table, round.plan);
   round.exchange =
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot());
   if (round.plan.has_watermarks) round.exchange->enable_watermarks();

@@ -7,15 +7,17 @@
 
 namespace neroli {
 
-RoundLog::RoundLog(SearchLog& log, const NodeResources& node, Slot slot, RoundPlan& plan)
+RoundLog::RoundLog(SearchLog& log, const NodeResources& node, const RoundTable& table,
+                   RoundPlan& plan)
     : log_(log),
       node_(node),
-      slot_(slot),
+      slot_(table.get_slot()),
+      slot_count_(table.get_grid().get_width()),
       plan_(plan),
       output_writer_(plan.output_header ? log.begin_output() : nullptr) {}
 
 std::string RoundLog::copy_entry(const EntryPointer& entry, Slot destination) {
-  const RoutedRunTag tag = (slot_ + 1) * kFirstCopyTag + copy_count_++;
+  const RoutedRunTag tag = get_copy_tag(slot_, slot_count_, copy_count_++);
   add_transfer_tasks({.content = entry->content,
                       .owners = std::make_shared<PartitionMap>(PartitionMap{{0}, {destination}}),
                       .entry = entry,

@@ -15,7 +15,7 @@ namespace neroli {
 // the log only when the round has ended and is verified.
 class RoundLog {
  public:
-  RoundLog(SearchLog& log, const NodeResources& node, Slot slot, RoundPlan& plan);
+  RoundLog(SearchLog& log, const NodeResources& node, const RoundTable& table, RoundPlan& plan);
 
   // Adds tasks that copy the trace entries that, by the listings, no staying member holds, and
   // returns the routed runs that precede them. A record of earlier copies would also count those
@@ -36,6 +36,7 @@ class RoundLog {
   SearchLog& log_;
   const NodeResources& node_;
   Slot slot_;
+  std::uint32_t slot_count_;
   RoundPlan& plan_;
   std::shared_ptr<EntryWriter> output_writer_;
   RoutedRunTag copy_count_ = 0;

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/check.h"
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/message_codec.h"
 #include "search/runs/run.h"
@@ -20,6 +21,15 @@ using RoutedRunTag = std::uint32_t;
 inline constexpr RoutedRunTag kNextRoundTag = 0;
 inline constexpr RoutedRunTag kFirstCopyTag = 1U << 20;  // Each copied log entry has its own.
 inline constexpr RoutedRunTag kDirectTotalTag = ~0U;     // See DirectExchange.
+
+// Returns the tag of the copy with `copy_index` among those that `slot` sends in one round. The
+// tags of a round's `slot_count` members are distinct.
+inline RoutedRunTag get_copy_tag(Slot slot, std::uint64_t slot_count, std::uint64_t copy_index) {
+  const std::uint64_t tag = kFirstCopyTag + (copy_index * slot_count) + slot;
+  CHECK(slot < slot_count && tag < kDirectTotalTag,
+        "copy_index={} of slot={} has no tag with slot_count={}", copy_index, slot, slot_count);
+  return static_cast<RoutedRunTag>(tag);
+}
 
 // The role of a routed run that holds the EntryHeader of a copy instead of a run.
 inline constexpr std::uint16_t kHeaderRole = kRunRoles.size();

@@ -1,5 +1,6 @@
 #include "engine/protocol/routed_run.h"
 #include <gtest/gtest.h>
+#include <set>
 #include <vector>
 #include "search/runs/record_run.h"
 
@@ -55,6 +56,16 @@ TEST(RoutedRunTest, TrailerDoesNotReallocateALargeRoutedRun) {
   std::string routed_runs;
   append_routed_run(run, kCandidateRole, 3, kNextRoundTag, routed_runs);
   EXPECT_LT(routed_runs.capacity(), routed_runs.size() + 1000);
+}
+
+TEST(RoutedRunTest, CopiesOfTheWidestRoundHaveDistinctCopyTags) {
+  std::set<RoutedRunTag> tags;
+  for (Slot slot = 0; slot < kNoOwner; ++slot) {
+    for (const std::uint64_t copy_index : {0, 1, 60'000})
+      tags.insert(get_copy_tag(slot, kNoOwner, copy_index));
+  }
+  EXPECT_EQ(tags.size(), 3 * kNoOwner);
+  EXPECT_GE(*tags.begin(), kFirstCopyTag);
 }
 
 }  // namespace
