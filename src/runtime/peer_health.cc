@@ -167,20 +167,28 @@ void PeerHealth::schedule_tick() {
   });
 }
 
+// A starved process sometimes runs for a few ticks, so those only reduce the evidence.
 void PeerHealth::record_tick_interval(Duration interval) {
   const bool is_overdue = interval >= kOverdueTickInterval;
-  overdue_tick_count_ = is_overdue ? overdue_tick_count_ + 1 : 0;
-  overdue_duration_ = is_overdue ? overdue_duration_ + interval : Duration();
-  if (!is_overdue) return;
-  if (is_starved()) starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
+  overdue_duration_ =
+      std::clamp(overdue_duration_ + (is_overdue ? interval : -kOverdueTickInterval), Duration(),
+                 kMinStarvationDuration);
+  if (overdue_duration_ == Duration()) {
+    overdue_tick_count_ = 0;
+    return;
+  }
   schedule_tick();
+  if (!is_overdue) return;
+  ++overdue_tick_count_;
+  if (is_starved()) starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
 }
 
 bool PeerHealth::check_starvation() {
   schedule_tick();
   if (overdue_tick_count_ < kMinStarvationTickCount || overdue_duration_ < kMinStarvationDuration)
     return false;
-  record_tick_interval({});
+  overdue_tick_count_ = 0;
+  overdue_duration_ = {};
   starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
   return true;
 }

@@ -48,7 +48,7 @@ class PeerHealth {
   [[nodiscard]] Duration get_backoff() const;
   void raise_backoff(Duration backoff);
 
-  // Returns true once per period of several seconds in which every tick of this node was far
+  // Returns true once per period of several seconds in which most ticks of this node were far
   // overdue, and its event thread got little processor time. It can still answer its pings.
   bool check_starvation();
   // Returns true from such a period until the ticks have been on time for a few seconds.

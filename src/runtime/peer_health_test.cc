@@ -108,6 +108,17 @@ TEST_F(PeerHealthTest, ProcessThatRarelyRunsIsStarved) {
   EXPECT_TRUE(health.check_starvation());
 }
 
+TEST_F(PeerHealthTest, FewPunctualTicksDoNotHideAStarvation) {
+  health.check_starvation();
+  for (int count = 0; count < 12; ++count) {
+    simulator.pause_node(0);
+    simulator.run_for(700ms);
+    simulator.resume_node(0);
+    simulator.run_for(count % 3 == 0 ? 80ms : 1ms);
+  }
+  EXPECT_TRUE(health.check_starvation());
+}
+
 TEST_F(PeerHealthTest, AnswersOvertakeSearchData) {
   simulator.get_options().link_time_per_byte = 1s;
   simulator.get_environment(1).network->send_message(0, Channel::kSearchData, std::string(60, 'x'));
