@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <stdexcept>
+#include "tests/simulation/simulated_time_sink.h"
 
 namespace neroli::simulation {
 namespace {
@@ -45,6 +46,7 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJo
   // NOLINTNEXTLINE(concurrency-mt-unsafe): a simulation has one thread.
   spdlog::set_level(std::getenv("NEROLI_TEST_LOG") != nullptr ? spdlog::level::info
                                                               : spdlog::level::off);
+  spdlog::default_logger()->sinks() = {std::make_shared<SimulatedTimeSink>(cluster.simulator)};
   cluster.simulator.run_for(5s);
   for (NodeId node_id = 0; node_id < cluster.get_node_count() - scenario.options.spare_node_count;
        ++node_id) {
@@ -56,6 +58,8 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJo
     }
   }
 }
+
+LargeJob::~LargeJob() { spdlog::set_level(spdlog::level::off); }
 
 std::string LargeJob::submit_job(NodeId node_id, const JobOptions& options, JobPriority priority) {
   const auto result = wait_for_result<std::vector<Job>>(

@@ -29,6 +29,9 @@ class LargeJob {
  public:
   // Returns once every node is healthy.
   LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJobTimeouts timeouts = {});
+  LargeJob(const LargeJob&) = delete;
+  LargeJob& operator=(const LargeJob&) = delete;
+  ~LargeJob();
 
   // Returns once the job is accepted. `node_id` becomes its driver.
   // The other methods read the job that was last submitted or selected.

@@ -1,6 +1,5 @@
 #include "tests/simulation/seed_run.h"
 
-#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include "tests/simulation/conflicting_results.h"
 #include "tests/simulation/deletion_check.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/simulated_time_sink.h"
 #include "tests/simulation/worker_faults.h"
 
 namespace neroli::simulation {
@@ -25,22 +25,6 @@ constexpr std::uint64_t kMaxEventsPerNode = 3'000'000;
 std::uint64_t count_stalled_attempts() { return get_probe_counts()["engine.stalled_attempt"]; }
 std::uint64_t count_planned_handovers() { return get_probe_counts()["handover_on_driver_request"]; }
 std::uint64_t count_rejected_steps() { return get_probe_counts()["engine.rejected_step"]; }
-
-class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit SimulatedTimeSink(const Simulator& simulator) : simulator_(simulator) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    const std::optional<NodeId> node_id = simulator_.get_current_node();
-    fmt::print(stderr, "{:11.6f} {:>4} {}\n",
-               std::chrono::duration<double>(simulator_.get_time()).count(),
-               node_id ? fmt::format("n{}", *node_id) : "", message.payload);
-  }
-  void flush_() override {}
-
-  const Simulator& simulator_;
-};
 
 class SeedRun {
  public:
