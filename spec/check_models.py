@@ -140,6 +140,7 @@ CONFIGURATIONS = {
         "OMIT_NEW_CHECKPOINT",
         "OMIT_QUERY_BEFORE_RELEASE",
     ],
+    "release": ["", "OMIT_QUERY_OF_COPIES", "OMIT_QUERY_OF_STEP"],
     "interrupted_step": [
         "",
         "OMIT_RESTRICTION_OF_TASKS",

@@ -49,7 +49,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 90 # A handover takes at most 60 s.
+      terminationGracePeriodSeconds: 630 # A handover takes at most 10 minutes.
       securityContext:
         runAsNonRoot: true
         runAsUser: 740

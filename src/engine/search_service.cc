@@ -87,12 +87,17 @@ class NodeSearchService : public SearchService {
             environment.node_id, tuning.min_exclusion,
             [&environment] { return environment.clock->get_time(); },
             [&host] { return host.list_live_nodes(); }) {
-    node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
+    node_.set_leave_handler([this](const std::string& job_id, NodeId node_id,
+                                   Duration stop_duration) {
       wire::LeaveReply reply;
       const std::optional<DriverState> state = host_.get_driver_state(job_id);
       reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id) ||
                           state == DriverState::kOversized || state == DriverState::kHandedOver);
-      reply.set_is_needed(state == DriverState::kHandedOver || handle_leave(job_id, node_id));
+      reply.set_is_needed(state == DriverState::kHandedOver ||
+                          handle_leave(job_id, node_id, stop_duration));
+      const auto job = jobs_.find(job_id);
+      reply.set_has_running_attempt(job != jobs_.end() &&
+                                    job->second.get_driver()->has_running_attempt());
       return reply;
     });
     node_.set_readiness_check([&host](NodeId node_id) { return host.is_node_ready(node_id); });
@@ -169,16 +174,16 @@ class NodeSearchService : public SearchService {
   PlannedStop::DrivenJobs describe_driven_jobs() {
     return {.request_handover =
                 [this](const std::string& job_id) {
-                  return handle_leave(job_id, node_.get_resources().node_id);
+                  return handle_leave(job_id, node_.get_resources().node_id, Duration());
                 },
             .find_driver_id = std::bind_front(&SearchHost::find_driver_id, &host_),
             .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
   }
 
   // Returns whether this node drives the job, and its search still needs `node_id`.
-  bool handle_leave(const std::string& job_id, NodeId node_id) {
+  bool handle_leave(const std::string& job_id, NodeId node_id, Duration stop_duration) {
     const auto job = jobs_.find(job_id);
-    return job != jobs_.end() && job->second.get_driver()->handle_leave(node_id);
+    return job != jobs_.end() && job->second.get_driver()->handle_leave(node_id, stop_duration);
   }
 
   void add_commit_deadline(const std::string& job_id) {

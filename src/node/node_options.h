@@ -15,7 +15,8 @@ namespace neroli {
 inline constexpr const char* kOpeningThreadName = "neroli-open";
 
 // After SIGTERM, a node hands its part of the running searches over for at most this long.
-inline constexpr std::chrono::seconds kMaxHandoverDuration{60};
+// One without progress ends after SearchTuning::stop_timeout. The files in packaging/ allow more.
+inline constexpr std::chrono::seconds kMaxHandoverDuration{600};
 
 inline constexpr std::size_t kMaxThreadCount = 1024;
 inline constexpr std::uint64_t kMinDiskLimitBytes = std::uint64_t{1} << 20;

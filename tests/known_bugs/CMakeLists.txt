@@ -8,7 +8,6 @@ endfunction()
 
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
-add_known_bug(stop_without_majority timing "has_stopped=False" stop_without_majority.py)
 add_known_bug(job_index_memory deterministic "peak RSS" job_index_memory.py)
 add_known_bug(queue_memory deterministic "peak RSS" queue_memory.py)
 add_known_bug(large_reply_memory deterministic "peak RSS" large_reply_memory.py)

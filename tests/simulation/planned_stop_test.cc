@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
-#include "tests/simulation/stop_check.h"
 
 namespace neroli::simulation {
 namespace {
@@ -127,19 +126,32 @@ TEST(PlannedStopTest, HandoverWaitsForTheLastRoundOfMembersThatANarrowingLeavesO
   EXPECT_GT(wait_count, 0);
 }
 
-// Expected failure; see docs/known-issues.md.
+// The tasks that start within one second take 25 to 50 s.
 TEST(PlannedStopTest, TaskThatOutlastsTheHandoverTimeoutCountsNoRecovery) {
   RunningJob job(create_long_job_scenario(3, 1));
-  job.simulator.slow_down_compute(1, 400);
+  job.simulator.slow_down_compute(1, 250);
   job.simulator.run_for(1s);
-  terminate_nodes(job, {2});
   job.simulator.slow_down_compute(1, 1);
-  const SearchStatistics statistics = job.verify_result(0);
-  const std::uint64_t timeout_count = job.count_probes("engine.handover_timeout");
-  EXPECT_GT(timeout_count, 0);
-  EXPECT_EQ(find_repeated_stop_work(statistics, get_large_job_puzzle().result, {}, timeout_count),
-            "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(statistics.recoveries, 0), "recoveries");
+  EXPECT_GT(terminate_nodes(job, {2}), SearchTuning().handover_timeout);
+  expect_no_repeated_work(job, 0);
+}
+
+TEST(PlannedStopTest, StopOutlastsItsTimeoutWhileItsRunsAreBeingSent) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.stop_timeout = 3s;
+  RunningJob job(scenario, 50);
+  job.simulator.get_options().link_time_per_byte = 100us;
+  EXPECT_GT(terminate_nodes(job, {2}), 2 * scenario.tuning.stop_timeout);
+  job.simulator.get_options().link_time_per_byte = {};
+  expect_no_repeated_work(job, 0);
+}
+
+TEST(PlannedStopTest, DriverStopsSoonWithoutAMajority) {
+  RunningJob job(create_long_job_scenario(6, 1));
+  for (const NodeId node_id : {1, 2, 3}) terminate_nodes(job, {node_id});
+  EXPECT_LT(terminate_nodes(job, {0}), 15s);
+  for (const NodeId node_id : {0, 1, 2, 3}) job.simulator.start_node(node_id);
+  job.verify_result(4);
 }
 
 TEST(PlannedStopTest, MatricesPassOverANodeThatCannotHoldThem) {

@@ -666,7 +666,10 @@ TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
     scenario.tuning.drain_timeout *= timeout_factor;
     RunningJob job(scenario, 50);
     for (NodeId first_id = 0; first_id < 9; first_id += 3) {
-      const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
+      std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
+      // Each successor is drawn at random.
+      const NodeId driver_id = job.wait_for_depth(0, 0).driver_id.value();
+      if (driver_id / 3 != first_id / 3) batch.push_back(driver_id);
       stop_nodes(job, batch);
       for (const NodeId node_id : batch) job.simulator.start_node(node_id);
       job.simulator.run_for(5s);

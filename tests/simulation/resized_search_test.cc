@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <numeric>
 
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
 #include "tests/simulation/resize_operator.h"
 
@@ -21,12 +23,13 @@ Scenario create_resize_scenario(std::size_t node_count, std::size_t spare_node_c
 }
 
 // Makes the nodes from `first_id` to before `end_id` the cluster. Node `known_id` is in it now.
-void resize_to_range(RunningJob& job, NodeId known_id, NodeId first_id, NodeId end_id) {
+void resize_to_range(RunningJob& job, NodeId known_id, NodeId first_id, NodeId end_id,
+                     Duration timeout = 30s) {
   std::vector<NodeId> ids(end_id - first_id);
   std::iota(ids.begin(), ids.end(), first_id);
   const ResizeOperator resize(job.simulator, job.simulator.get_environment(known_id).configuration,
                               ids);
-  ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 30s));
+  ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, timeout));
   ASSERT_FALSE(job.wait_for_depth(first_id, 0).has_ended());
 }
 
@@ -75,6 +78,64 @@ TEST(ResizedSearchTest, WorkersFollowAMove) {
   wait_for_member_count(job, 3, 5);
   verify_result_without_recovery(job, 3);
   EXPECT_EQ(job.cluster.get_service(3).get_cluster_status().workers.size(), 2);
+}
+
+TEST(ResizedSearchTest, AbandonedResizeRepeatsNoWork) {
+  RunningJob job(create_resize_scenario(3, 3), /*depth=*/10);
+  ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration,
+                        {0, 1, 2, 3, 4, 5});
+  resize.set_step_hook([](const Configuration& configuration) {
+    return configuration.get_phase() != ResizePhase::kJoining;
+  });
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.simulator.is_running(5) && job.cluster.is_healthy(5); }, 10s));
+  const std::string first_job_id = job.wait_for_depth(0, 0).id;
+  job.submit_job(5, {.force = true});
+  job.wait_for_depth(0, kFaultDepth);
+  resize_to_range(job, 0, 0, 3);
+  verify_result_without_recovery(job, 0);
+  job.select_job(first_job_id);
+  verify_result_without_recovery(job, 0);
+}
+
+// The copies of the new checkpoint take longer than the handover.
+TEST(ResizedSearchTest, LossDirectlyAfterAShrinkRepeatsOnlyTheRecentWork) {
+  for (const NodeId first_id : {0, 4}) {
+    SCOPED_TRACE(testing::Message() << "first_id=" << first_id);
+    Scenario scenario = create_resize_scenario(7, 0);
+    scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
+    RunningJob job(scenario, /*depth=*/50);
+    job.network.set_message_hook([](const Message& message) {
+      std::string_view payload = message.payload;
+      const bool is_copy = message.channel == Channel::kSearchData &&
+                           take_trailer<SearchMessageType>(payload) == SearchMessageType::kCopyPart;
+      return MessageAction{.extra_delay = is_copy ? 4s : 0s};
+    });
+    resize_to_range(job, 0, first_id, first_id + 3, /*timeout=*/90s);
+    job.network.set_message_hook(nullptr);
+    job.simulator.power_off_node(first_id + 2);
+    EXPECT_LT(job.verify_result(first_id).positions_expanded,
+              get_large_job_puzzle().result.reachable_positions * 11 / 10);
+  }
+}
+
+// The first request to drain follows the reply that shows the phase, and times out after 1 s.
+TEST(ResizedSearchTest, LeavingNodeThatMissesARequestIsAwaited) {
+  RunningJob job(create_resize_scenario(4, 0), /*depth=*/10);
+  ResizeOperator resize(job.simulator, job.simulator.get_environment(0).configuration, {0, 1, 2});
+  std::optional<Duration> loss_end_time;
+  resize.set_step_hook([&](const Configuration& configuration) {
+    if (configuration.get_phase() == ResizePhase::kLeaving && !loss_end_time)
+      loss_end_time = job.simulator.get_time() + 1200ms;
+    return true;
+  });
+  job.network.set_message_hook([&](const Message& message) {
+    const bool is_lost = message.channel == Channel::kGather && message.receiver == 3 &&
+                         job.simulator.get_time() < loss_end_time;
+    return MessageAction{.copy_count = is_lost ? 0U : 1U};
+  });
+  ASSERT_TRUE(job.simulator.run_until([&] { return resize.is_finished(); }, 60s));
+  verify_result_without_recovery(job, 0);
 }
 
 TEST(ResizedSearchTest, QueuedJobsOfADrainedNodeEndAlthoughTheResizeIsInterrupted) {

@@ -122,6 +122,7 @@ RepresentationCheck check_planned_stops(std::uint64_t seed) {
     scenario.tuning.handover_timeout = draw_log_uniform(random, 10ms, 300ms);
   // A third of the seeds only hand over, and in a third, a handover can end a drain.
   if (seed % 3 < 2) scenario.tuning.drain_timeout = seed % 3 * 1600ms;
+  if (has_crashes && seed % 4 == 1) scenario.tuning.max_continuation_bytes = 0;
   const std::uint64_t mismatch_count = get_probe_counts()["engine.digest_mismatch"];
   const std::uint64_t abandoned_count = get_probe_counts()["engine.abandon_small_search"];
   const std::uint64_t timeout_count = get_probe_counts()["engine.handover_timeout"];

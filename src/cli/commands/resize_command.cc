@@ -24,7 +24,7 @@ namespace neroli::cli {
 namespace {
 
 constexpr const char* kConfigurationTarget = "/v1/cluster/configuration";
-// For one phase. It exceeds the handover of the leaving nodes.
+// For one phase. Leaving nodes instead have their own timeout, which follows their progress.
 constexpr std::chrono::seconds kPhaseTimeout{120};
 constexpr std::chrono::seconds kStepTimeout{5};  // Beyond that of any request.
 constexpr std::chrono::seconds kStepRetryTimeout{30};
@@ -149,7 +149,7 @@ class ResizeCommand {
         (phase == ResizePhase::kJoining && has_target(target_nodes)))
       start_joining_nodes();
     if (phase == ResizePhase::kJoint) distribute_joint_files();
-    const Clock::time_point deadline = Clock::now() + kPhaseTimeout;
+    Clock::time_point deadline = Clock::now() + kPhaseTimeout;
     std::random_device random;
     while (true) {
       const client::Json reply =
@@ -159,6 +159,8 @@ class ResizeCommand {
       const std::string cause =
           awaited_ids.empty() ? "its ballots fail"
                               : fmt::format("it waits for node {}", fmt::join(awaited_ids, ", "));
+      if (phase == ResizePhase::kLeaving && !awaited_ids.empty())
+        deadline = Clock::now() + kPhaseTimeout;
       if (Clock::now() > deadline) {
         throw client::UnavailableError(fmt::format("the phase `{}` has lasted {} s: {}",
                                                    get_phase_name(phase), kPhaseTimeout.count(),

@@ -26,7 +26,7 @@ namespace neroli::cli {
 namespace {
 
 constexpr std::chrono::seconds kListTimeout{30};
-constexpr std::chrono::seconds kRemoteStopTimeout = 4 * kMaxHandoverDuration;
+constexpr std::chrono::seconds kRemoteStopTimeout = kNodeStopTimeout + std::chrono::minutes(2);
 constexpr std::chrono::seconds kCopyTimeout{1800};  // Many hosts can share a slow link.
 
 // Returns the loaded shared libraries that a stock host lacks. The release build links every other

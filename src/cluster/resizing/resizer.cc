@@ -19,7 +19,6 @@ namespace {
 constexpr Duration kResizePingTimeout = std::chrono::seconds(1);
 // A longer transfer continues, and a later step finds less to copy.
 constexpr Duration kTransferTimeout = std::chrono::seconds(5);
-constexpr Duration kDrainTimeout = std::chrono::seconds(60);
 
 Proposal create_configuration_write(const JobId& id, std::uint32_t generation,
                                     const Configuration& configuration) {
@@ -199,7 +198,7 @@ void Resizer::send_transfer(const std::vector<NodeId>& new_ids,
       [=](const GatherReplies& replies) { on_transferred(list_missing(replies)); });
 }
 
-// A node that does not answer is not awaited: its searches recover as after a crash.
+// A silent node is awaited until it counts as dead. Its searches then recover as after a crash.
 void Resizer::drain_nodes(const WaitCallback& on_drained) {
   const Configuration& configuration = *context_.environment.configuration;
   std::vector<NodeId> leaving_ids = configuration.get_node_ids();
@@ -208,8 +207,12 @@ void Resizer::drain_nodes(const WaitCallback& on_drained) {
   request.mutable_drain();
   context_.gatherer.gather_replies(
       {GatherService::kResize, leaving_ids, request.SerializeAsString(), kResizePingTimeout},
-      [=](const GatherReplies& replies) {
-        on_drained(select_replies(replies, /*is_done=*/false));
+      [=, this](const GatherReplies& replies) {
+        std::vector<NodeId> awaited_ids = select_replies(replies, /*is_done=*/false);
+        std::ranges::copy_if(leaving_ids, std::back_inserter(awaited_ids), [&](NodeId id) {
+          return !replies.contains(id) && membership_.get_state(id) != NodeState::kDead;
+        });
+        on_drained(std::move(awaited_ids));
       });
 }
 
@@ -254,13 +257,12 @@ void Resizer::handle_request(NodeId origin, const wire::ResizeRequest& request,
                              const std::function<void(bool)>& reply) {
   const Environment& environment = context_.environment;
   if (request.has_drain()) {
-    if (!drain_timer_ && environment.configuration->is_departing(environment.node_id)) {
-      const auto finish_drain = [this] {
+    if (environment.configuration->is_departing(environment.node_id) &&
+        !std::exchange(has_begun_drain_, true)) {
+      scheduler_.get_members().hand_over_searches([this] {
         is_drained_ = true;
         membership_.announce_readiness();
-      };
-      drain_timer_ = environment.clock->start_timer(kDrainTimeout, finish_drain);
-      scheduler_.get_members().hand_over_searches(finish_drain);
+      });
     }
     return reply(is_drained_);
   }

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -57,7 +56,7 @@ class Resizer {
   Scheduler& scheduler_;
   bool is_storing_ = false;
   bool is_drained_ = false;
-  std::unique_ptr<Timer> drain_timer_;  // Set once the handover has begun.
+  bool has_begun_drain_ = false;
 };
 
 }  // namespace neroli

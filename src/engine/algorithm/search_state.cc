@@ -64,7 +64,7 @@ bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has
   for (const wire::StepSpan& span : state.step_spans()) {
     if (span.action() == wire::ROUND_ACTION_CONVERT && span.first_step() < state.step())
       conversion_age = state.step() - span.first_step();
-    if (conversion_age && !span.continued_intervals().empty()) --*conversion_age;
+    if (conversion_age && span.has_intervals_digest()) --*conversion_age;
   }
   if (is_continuation(state, state.step()) && !has_labels) {
     // An unfinished interval has passed on its accepted keys, which differ between executions, but
@@ -231,7 +231,8 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
 }
 
 // The members then hand the search over. Precondition: none has run a lookahead in this round.
-void interrupt_step(wire::SearchState& state, const wire::RoundSummary& summary) {
+void interrupt_step(wire::SearchState& state, const wire::RoundSummary& summary,
+                    const SearchTuning& tuning) {
   record_probe("engine.interrupt_step");
   merge_summary(*state.mutable_partial_results(), extract_step_results(summary));
   const wire::IntervalList& list = summary.unfinished_intervals();
@@ -239,13 +240,14 @@ void interrupt_step(wire::SearchState& state, const wire::RoundSummary& summary)
   intervals.reserve(list.firsts_size());
   for (int index = 0; index < list.firsts_size(); ++index)
     intervals.push_back({list.firsts(index), list.lasts().at(index)});
-  record_continuation(state, intervals);
+  record_continuation(state, intervals, tuning.max_continuation_bytes);
   state.set_suspension(wire::SUSPENSION_BARRIER);
 }
 
 void end_step(wire::SearchState& state, const wire::RoundSummary& summary,
               const AttemptContext& context) {
-  if (summary.has_unfinished_intervals()) return interrupt_step(state, summary);
+  if (summary.has_unfinished_intervals())
+    return interrupt_step(state, summary, context.node.tuning);
   if (!state.has_partial_results()) return finish_step(state, summary, context);
   record_probe("engine.finish_continuation");
   wire::RoundSummary whole = summary;

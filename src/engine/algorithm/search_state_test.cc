@@ -78,7 +78,7 @@ TEST(SearchStateTest, ReplayedContinuationMustHaveTheRetainedPartsOfBothDepths) 
   state.set_action(wire::ROUND_ACTION_STEP);
   record_step(state);
   state.set_step(1);
-  record_continuation(state, {{10, 19}});
+  record_continuation(state, {{10, 19}}, /*max_bytes=*/0);
   const auto verify_role = [&](RunRole expected_role, RunRole restored_role) {
     state.clear_expected_digests();
     add_digest(*state.mutable_expected_digests(), expected_role, {2, 7});

@@ -60,8 +60,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Continues the search on its share, within seconds and without losing work.
   void request_handover();
 
-  // Returns true while `node_id`, which is about to stop, has work to hand over.
-  bool handle_leave(NodeId node_id);
+  // Returns true while `node_id`, which has been stopping for `stop_duration`, has work to hand
+  // over.
+  bool handle_leave(NodeId node_id, Duration stop_duration);
+  [[nodiscard]] bool has_running_attempt() const { return attempt_ && attempt_->stall_detector; }
 
  private:
   // Everything that ends with an attempt. Callbacks hold it weakly.
@@ -102,7 +104,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::unique_ptr<Timer> interruption_timer;
     std::unique_ptr<Timer> release_timer;
     std::unique_ptr<Timer> storage_retry_timer;
-    std::optional<TimePoint> leave_time;  // Since when a stopping member has waited for it.
+    // Since when a stopping member has waited for its replay, or for the progress of its round.
+    std::optional<TimePoint> leave_time;
     std::set<BootId> evacuating_boot_ids;
   };
 
@@ -134,15 +137,18 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns false if `node_id` needs a handover instead, which the caller must request.
   bool drain_member(NodeId node_id, bool is_straggler);
   void update_drain(Duration elapsed);
-  // Runs `completion` with true if the exit of `leaving_ids`, whose last step is `step`, would
-  // fail none of `member_ids`.
-  void query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
-                     std::vector<NodeId> member_ids, const std::function<void(bool)>& completion);
+  // Runs `completion` with true if none of `member_ids` needs the leaving nodes of `query`.
+  void query_release(const wire::QueryActivity& query, std::vector<NodeId> member_ids,
+                     const std::function<void(bool)>& completion);
+  // Returns true while `node_id`, which is no member, must keep its log available.
+  bool awaits_checkpoint(NodeId node_id, Duration stop_duration);
   [[nodiscard]] bool is_tracing() const { return attempt_->tracer && solution_keys_.empty(); }
   void release_removed_members();
   void release_draining_nodes();
   // Ends the attempt, without counting a recovery, if a stopping member has waited for too long.
   void enforce_handover_timeout();
+  // Returns true if invitations have lacked a majority for so long that no successor is expected.
+  bool update_minority_time(bool has_quorum);
   // Ends the attempt at once if this node is between two rounds, and has all ranges.
   bool suspend_alone();
   // Begins the next attempt once all members have ended their rounds, or after silence_timeout.
@@ -237,6 +243,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::optional<TimePoint> outage_start_time_;  // The first invitation since members last started.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.
   std::optional<TimePoint> memory_wait_start_time_;
+  std::optional<TimePoint>
+      minority_start_time_;        // Since when no majority has answered invitations.
   std::uint64_t known_epoch_ = 0;  // Of the last round.
   std::unique_ptr<Timer> timer_;
 };

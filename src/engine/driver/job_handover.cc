@@ -16,6 +16,19 @@ namespace neroli {
 namespace {
 
 constexpr Duration kReleaseRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kMinorityTimeout = std::chrono::seconds(5);
+
+bool is_member_progressing(const GatherReplies::value_type& entry) {
+  wire::ActivityReply reply;
+  return reply.ParseFromString(entry.second.payload) && reply.is_progressing();
+}
+
+wire::QueryActivity describe_leavers(const std::vector<NodeId>& node_ids, std::uint64_t last_step) {
+  wire::QueryActivity query;
+  query.mutable_leaving_node_ids()->Add(node_ids.begin(), node_ids.end());
+  query.set_leaving_step(last_step);
+  return query;
+}
 
 }  // namespace
 
@@ -83,10 +96,7 @@ bool JobDriver::drain_member(NodeId node_id, bool is_straggler) {
   if (!drain.needs_handover(state_, now) && !(is_tracing() && drain.is_overdue(node_id, now)))
     return true;
   if (!has_begun) return false;
-  // The member has waited already. Most of handover_timeout remains, also after a long drain.
-  schedule_interruption({});
-  attempt_->leave_time =
-      std::clamp(drain.get_stop_time(node_id), now - (tuning_.handover_timeout / 4), now);
+  schedule_interruption({});  // The member has waited already.
   return false;
 }
 
@@ -97,13 +107,10 @@ void JobDriver::update_drain(Duration elapsed) {
   release_removed_members();
 }
 
-void JobDriver::query_release(const std::vector<NodeId>& leaving_ids, std::uint64_t step,
-                              std::vector<NodeId> member_ids,
+void JobDriver::query_release(const wire::QueryActivity& query, std::vector<NodeId> member_ids,
                               const std::function<void(bool)>& completion) {
   wire::SearchCall call = create_activity_query();
-  call.mutable_query_activity()->mutable_leaving_node_ids()->Add(leaving_ids.begin(),
-                                                                 leaving_ids.end());
-  call.mutable_query_activity()->set_leaving_step(step);
+  call.mutable_query_activity()->MergeFrom(query);
   const auto needs_draining_nodes = [](const auto& entry) {
     wire::ActivityReply reply;
     return reply.ParseFromString(entry.second.payload) && reply.needs_draining_nodes();
@@ -115,11 +122,10 @@ void JobDriver::query_release(const std::vector<NodeId>& leaving_ids, std::uint6
 
 // Each round and each poll of a stopping node repeat this. A running trace still asks the members.
 void JobDriver::release_removed_members() {
-  const std::vector<NodeId> node_ids =
-      attempt_->drain.list_replaced_ids(state_, environment_.clock->get_time());
+  const std::vector<NodeId> node_ids = attempt_->drain.list_removed_ids();
   if (node_ids.empty() || is_tracing() || std::exchange(attempt_->is_releasing, true)) return;
-  query_release(node_ids, attempt_->drain.get_removal_step(), list_member_node_ids(state_),
-                [this, node_ids](bool is_released) {
+  query_release(describe_leavers(node_ids, attempt_->drain.get_removal_step()),
+                list_member_node_ids(state_), [this, node_ids](bool is_released) {
                   attempt_->is_releasing = false;
                   if (!is_released) return;
                   for (const NodeId node_id : node_ids) {
@@ -130,6 +136,23 @@ void JobDriver::release_removed_members() {
                     spdlog::info("job {}: node {} has left the search", request_.job_id, node_id);
                   }
                 });
+}
+
+// The members report their copies only when a round ends, and never that the disks refuse them.
+bool JobDriver::awaits_checkpoint(NodeId node_id, Duration stop_duration) {
+  const Configuration& configuration = *environment_.configuration;
+  const bool is_resize = configuration.contains(node_id) && configuration.is_departing(node_id);
+  if (!attempt_->drain.awaits_checkpoint(state_, is_resize, stop_duration)) return false;
+  record_probe("engine.await_checkpoint");
+  const std::uint64_t step = state_.pending_checkpoint_step();
+  if (step == 0 || std::exchange(attempt_->is_releasing, true)) return true;
+  wire::QueryActivity query;
+  query.set_replacing_checkpoint_step(step);
+  query_release(query, list_member_node_ids(state_), [this, step](bool is_released) {
+    attempt_->is_releasing = false;
+    if (is_released) attempt_->drain.record_end_of_copies(step);
+  });
+  return true;
 }
 
 // A handover would discard a lookahead, so a round in which one has run is not interrupted. The
@@ -145,11 +168,14 @@ void JobDriver::schedule_interruption(Duration delay) {
           return std::ranges::all_of(member_ids | std::views::take(width),
                                      [&](NodeId node_id) { return replies.contains(node_id); });
         };
-    node_.call_nodes(call, member_ids, bind_to_attempt([=, this](const GatherReplies& replies) {
-                       if (has_active_replies(replies)) interrupt_members(replies, member_ids);
-                       schedule_interruption(tuning_.interruption_delay);
-                     }),
-                     has_active_replies);
+    node_.call_nodes(
+        call, member_ids, bind_to_attempt([=, this](const GatherReplies& replies) {
+          if (!attempt_->is_replaying && std::ranges::any_of(replies, is_member_progressing))
+            attempt_->leave_time.reset();
+          if (has_active_replies(replies)) interrupt_members(replies, member_ids);
+          schedule_interruption(tuning_.interruption_delay);
+        }),
+        has_active_replies);
   };
   attempt_->interruption_timer =
       environment_.clock->start_timer(delay, bind_to_attempt(stop_lookahead));
@@ -182,11 +208,16 @@ void JobDriver::release_draining_nodes() {
       return;
     }
     attempt_->may_need_draining_nodes = false;
+    if (!attempt_->draining_node_ids.empty()) {
+      attempt_->drain.await_checkpoint(
+          std::max(state_.pending_checkpoint_step(), state_.postponed_checkpoint_step()));
+    }
     leaving_ids_.clear();
     update_claim();
     park_search();
   };
-  query_release(attempt_->draining_node_ids, 0, attempt_->replay_member_ids, handle_result);
+  query_release(describe_leavers(attempt_->draining_node_ids, 0), attempt_->replay_member_ids,
+                handle_result);
 }
 
 bool JobDriver::suspend_alone() {
@@ -224,12 +255,21 @@ void JobDriver::wait_for_round_ends() {
   node_.call_nodes(create_activity_query(), list_member_node_ids(state_), handle_replies);
 }
 
-// A replay, a trace, a long task and a round other than a step cannot be interrupted.
+// A successor needs a majority for its record. A node that restarts is soon back.
+bool JobDriver::update_minority_time(bool has_quorum) {
+  const TimePoint now = environment_.clock->get_time();
+  minority_start_time_ =
+      has_quorum ? std::nullopt : std::optional(minority_start_time_.value_or(now));
+  return now - minority_start_time_.value_or(now) >= kMinorityTimeout;
+}
+
+// A replay resumes from its last step, so its end discards little. A round would be repeated.
 void JobDriver::enforce_handover_timeout() {
   const TimePoint now = environment_.clock->get_time();
   attempt_->leave_time = attempt_->leave_time.value_or(now);
   // A sole member keeps no snapshot in memory, so it would repeat more than one round.
-  const Duration timeout = (state_.members_size() > 1 ? 1 : 2) * tuning_.handover_timeout;
+  const Duration round_timeout = (state_.members_size() > 1 ? 1 : 2) * tuning_.handover_timeout;
+  const Duration timeout = attempt_->is_replaying ? 2 * tuning_.interruption_delay : round_timeout;
   if (attempt_->has_failed || now - *attempt_->leave_time < timeout) return;
   record_probe("engine.handover_timeout");
   spdlog::info("job {}: ending the attempt at depth {} for a stopping node", request_.job_id,
@@ -239,7 +279,7 @@ void JobDriver::enforce_handover_timeout() {
   if (!attempt_->has_failed) schedule_recovery({});
 }
 
-bool JobDriver::handle_leave(NodeId node_id) {
+bool JobDriver::handle_leave(NodeId node_id, Duration stop_duration) {
   const bool is_own_stop = node_id == environment_.node_id;
   if (is_parked_ && is_own_stop && !request_.claim->is_waiting()) {
     must_save_search_ = true;
@@ -271,7 +311,8 @@ bool JobDriver::handle_leave(NodeId node_id) {
       if (is_member) record_probe("engine.abandon_small_search");
       leaving_ids_.erase(node_id);
       // The node can have accepted an invitation before it began to stop.
-      return !is_member && attempt_->selector->has_pending_invitation();
+      return !is_member && (attempt_->selector->has_pending_invitation() ||
+                            awaits_checkpoint(node_id, stop_duration));
     }
     if (is_in_rounds && drain_member(node_id, /*is_straggler=*/false)) return true;
     if (is_in_rounds) request_handover();

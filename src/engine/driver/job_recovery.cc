@@ -271,7 +271,8 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   RecoveryDecision decision = decide_recovery(situation);
   const NodeCondition& own_status = situation.nodes[situation.driver_id];
   const bool has_successor = decision.action == RecoveryAction::kHandOver;
-  is_every_node_leaving_ = own_status.is_stopping && !has_successor;
+  const bool has_lost_majority = update_minority_time(input.has_quorum);
+  is_every_node_leaving_ = own_status.is_stopping && (!has_successor || has_lost_majority);
   attempt_->is_driver_irreplaceable = own_status.is_leaving && !has_successor;
   if (is_every_node_leaving_ && must_save_search_) return save_search();
   if (decision.action != RecoveryAction::kRun)

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/member_removal.h"
 #include "engine/driver/snapshot_schedule.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 namespace {
@@ -21,8 +23,10 @@ constexpr int kOverdueRoundFactor = 3;
 // these.
 constexpr std::uint32_t kMinTimeoutWidth = 16;
 constexpr std::uint32_t kMaxTimeoutWidth = 128;
-// Short or failing disks confirm no checkpoint.
-constexpr Duration kCheckpointTimeout = std::chrono::seconds(5);
+// A stop may last this part of the search's time so far, which is the work at stake.
+constexpr int kSearchTimeDivisor = 8;
+constexpr Duration kMinCheckpointTimeout = std::chrono::seconds(10);
+constexpr Duration kMaxCheckpointTimeout = std::chrono::seconds(45);
 
 }  // namespace
 
@@ -33,16 +37,13 @@ std::int64_t MemberDrain::count_available_rounds() const {
 
 void MemberDrain::add_member(NodeId node_id, bool is_straggler, TimePoint now) {
   Leaver& leaver = leavers_[node_id];
-  if (!is_straggler && !leaver.deadline) {
-    leaver.stop_time = now;
-    leaver.deadline = now + timeout_;
-  }
+  if (!is_straggler && !leaver.deadline) leaver.deadline = now + timeout_;
   if (is_draining() || leaver.is_removed) return;
   round_count_ =
       std::clamp<std::int64_t>(count_available_rounds(), 1, is_straggler ? 1 : kMaxRoundCount);
 }
 
-void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state, TimePoint now) {
+void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state) {
   leaver.is_removed = true;
   removal_step_ = state.step() - 1;
   if (!leaver.deadline) {
@@ -52,8 +53,7 @@ void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state,
   } else if (is_significant_share(++lost_log_count_, state.width(), tuning_) &&
              is_checkpoint_useful(state, tuning_)) {
     requests_checkpoint_ = true;
-    leaver.checkpoint_step = state.step();
-    leaver.checkpoint_deadline = std::min(*leaver.deadline, now + kCheckpointTimeout);
+    await_checkpoint(state.step());
   }
 }
 
@@ -70,7 +70,7 @@ void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed, Ti
   for (auto& [node_id, leaver] : leavers_) {
     if (!leaver.is_removed &&
         std::ranges::count(state.members(), node_id, &wire::MemberId::node_id) == 0)
-      record_removal(leaver, state, now);
+      record_removal(leaver, state);
   }
   if (state.pending_checkpoint_step() == state.step()) {
     lost_log_count_ = 0;
@@ -88,22 +88,37 @@ std::vector<std::uint32_t> MemberDrain::list_slots(const wire::SearchState& stat
 }
 
 void MemberDrain::add_directives(const wire::SearchState& state, wire::RoundSummary& directives) {
-  if (requests_checkpoint_) directives.set_requests_checkpoint(true);
+  // A replay from the checkpoint needs the intervals of the later continuations.
+  const bool has_long_history =
+      state.pending_checkpoint_step() == 0 && is_checkpoint_useful(state, tuning_) &&
+      2 * count_continuation_bytes(state, state.checkpoint_step()) > tuning_.max_continuation_bytes;
+  if (requests_checkpoint_ || has_long_history) directives.set_requests_checkpoint(true);
   if (!is_draining()) return;
   for (const std::uint32_t slot : list_slots(state)) directives.add_draining_slots(slot);
   directives.set_drain_round_count(round_count_);
   round_count_ = std::max(round_count_ - 1, 1U);
 }
 
-std::vector<NodeId> MemberDrain::list_replaced_ids(const wire::SearchState& state,
-                                                   TimePoint now) const {
+std::vector<NodeId> MemberDrain::list_removed_ids() const {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, leaver] : leavers_) {
-    if (leaver.is_removed &&
-        (state.checkpoint_step() >= leaver.checkpoint_step || now >= leaver.checkpoint_deadline))
-      node_ids.push_back(node_id);
+    if (leaver.is_removed) node_ids.push_back(node_id);
   }
   return node_ids;
+}
+
+void MemberDrain::record_end_of_copies(std::uint64_t step) {
+  if (step >= awaited_checkpoint_step_) awaited_checkpoint_step_ = 0;
+}
+
+bool MemberDrain::awaits_checkpoint(const wire::SearchState& state, bool is_resize,
+                                    Duration stop_duration) const {
+  const Duration search_time = get_reported_search_time(state);
+  const Duration timeout = is_resize ? std::max(search_time, tuning_.stop_timeout)
+                                     : std::clamp(search_time / kSearchTimeDivisor,
+                                                  kMinCheckpointTimeout, kMaxCheckpointTimeout);
+  return state.checkpoint_step() < awaited_checkpoint_step_ && !is_search_ended(state) &&
+         stop_duration < timeout;
 }
 
 bool MemberDrain::needs_handover(const wire::SearchState& state, TimePoint now) const {

@@ -32,29 +32,28 @@ class MemberDrain {
   [[nodiscard]] bool is_overdue(NodeId node_id, TimePoint now) const {
     return now >= leavers_.at(node_id).deadline.value_or(TimePoint::max());
   }
-  // Returns when the stop of `node_id` has begun. Precondition: contains(node_id).
-  [[nodiscard]] TimePoint get_stop_time(NodeId node_id) const {
-    return leavers_.at(node_id).stop_time;
-  }
   // Returns true if the members that are not yet removed need a handover instead.
   [[nodiscard]] bool needs_handover(const wire::SearchState& state, TimePoint now) const;
-  // Returns the removed members whose logs a recovery can do without.
-  [[nodiscard]] std::vector<NodeId> list_replaced_ids(const wire::SearchState& state,
-                                                      TimePoint now) const;
+  [[nodiscard]] std::vector<NodeId> list_removed_ids() const;
   // Returns the last step in which a removed member has taken part.
   [[nodiscard]] std::uint64_t get_removal_step() const { return removal_step_; }
+
+  // Machines that have left, by a drain or a handover, keep their logs available until a checkpoint
+  // of `step` or later has its copies. See spec/release.pml.
+  void await_checkpoint(std::uint64_t step) { awaited_checkpoint_step_ = step; }
+  // Ends that wait, unless it is for a later step. No member is copying the checkpoint of `step`.
+  void record_end_of_copies(std::uint64_t step);
+  // Returns true while such a machine must stay. After a signal, it has less time than in a resize.
+  [[nodiscard]] bool awaits_checkpoint(const wire::SearchState& state, bool is_resize,
+                                       Duration stop_duration) const;
 
  private:
   struct Leaver {
     std::optional<TimePoint> deadline;  // Only if it stops.
-    TimePoint stop_time = TimePoint::max();
     bool is_removed = false;
-    // A removed one stays until this checkpoint is confirmed, or until that time.
-    std::uint64_t checkpoint_step = 0;
-    TimePoint checkpoint_deadline = {};
   };
 
-  void record_removal(Leaver& leaver, const wire::SearchState& state, TimePoint now);
+  void record_removal(Leaver& leaver, const wire::SearchState& state);
   [[nodiscard]] std::vector<std::uint32_t> list_slots(const wire::SearchState& state) const;
   // Returns the number of rounds that can move ranges within timeout_.
   [[nodiscard]] std::int64_t count_available_rounds() const;
@@ -65,8 +64,9 @@ class MemberDrain {
   std::uint64_t removal_step_ = 0;
   std::size_t lost_log_count_ = 0;  // Of the members that have stopped since the last checkpoint.
   bool requests_checkpoint_ = false;
-  Duration timeout_{};     // Of a stop at the current width.
-  Duration round_time_{};  // A moving average.
+  std::uint64_t awaited_checkpoint_step_ = 0;  // 0 if there is none.
+  Duration timeout_{};                         // Of a stop at the current width.
+  Duration round_time_{};                      // A moving average.
   std::optional<TimePoint> round_end_time_;
 };
 

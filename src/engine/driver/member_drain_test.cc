@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/protocol/round_summary.h"
+
 namespace neroli {
 namespace {
 
@@ -41,11 +43,11 @@ TEST_F(MemberDrainTest, CountsDownUntilTheMemberIsRemoved) {
     EXPECT_THAT(directives.draining_slots(), ElementsAre(2));
     EXPECT_EQ(directives.drain_round_count(), expected_count);
     EXPECT_FALSE(drain.needs_handover(state, now));
-    EXPECT_THAT(drain.list_replaced_ids(state, now), IsEmpty());
+    EXPECT_THAT(drain.list_removed_ids(), IsEmpty());
   }
   state.mutable_members()->DeleteSubrange(2, 1);
   run_round();
-  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(102));
+  EXPECT_THAT(drain.list_removed_ids(), ElementsAre(102));
   EXPECT_EQ(run_round().drain_round_count(), 0);
 }
 
@@ -109,10 +111,23 @@ TEST_F(MemberDrainTest, StoppingMemberWaitsForTheCheckpointThatReplacesItsLog) {
   state.mutable_members()->DeleteSubrange(1, 2);
   run_round();
   EXPECT_TRUE(run_round().requests_checkpoint());
-  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101));
-  EXPECT_THAT(drain.list_replaced_ids(state, now + 5s), ElementsAre(101, 102));
+  EXPECT_TRUE(drain.awaits_checkpoint(state, /*is_resize=*/false, 0s));
   state.set_checkpoint_step(state.step());
-  EXPECT_THAT(drain.list_replaced_ids(state, now), ElementsAre(101, 102));
+  EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/false, 0s));
+}
+
+TEST_F(MemberDrainTest, WaitForACheckpointGrowsWithTheSearchAndEndsWithItsCopies) {
+  drain.await_checkpoint(/*step=*/7);
+  EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/false, 10s));
+  EXPECT_TRUE(drain.awaits_checkpoint(state, /*is_resize=*/true, 59s));
+  add_sum(*state.mutable_counters(), kSearchMicrosecondCounter, 1h / 1us);
+  EXPECT_TRUE(drain.awaits_checkpoint(state, /*is_resize=*/false, 44s));
+  EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/false, 45s));
+  EXPECT_TRUE(drain.awaits_checkpoint(state, /*is_resize=*/true, 59min));
+  drain.record_end_of_copies(/*step=*/6);
+  EXPECT_TRUE(drain.awaits_checkpoint(state, /*is_resize=*/true, 0s));
+  drain.record_end_of_copies(/*step=*/7);
+  EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/true, 0s));
 }
 
 }  // namespace

@@ -30,6 +30,19 @@ std::optional<std::uint64_t> find_last_own_step(const wire::InviteReply& reply) 
   return entry == reply.entries().end() ? std::nullopt : std::optional(entry->step());
 }
 
+// Adds one holder of each continuation that `selection` lacks. Returns false if none is new.
+bool add_continuation_sources(const MemberSelection& selection, std::set<NodeId>& source_ids) {
+  std::set<std::uint64_t> requested_ids;
+  for (const auto& [node_id, reply] : selection.replies) {
+    if (source_ids.contains(node_id)) continue;
+    for (const std::uint64_t span_id : list_omitted_continuation_ids(reply)) {
+      if (!selection.continuations.contains(span_id) && requested_ids.insert(span_id).second)
+        source_ids.insert(node_id);
+    }
+  }
+  return !requested_ids.empty();
+}
+
 }  // namespace
 
 MemberSelector::MemberSelector(SearchNode& node, ExclusionList& exclusions,
@@ -112,6 +125,8 @@ void MemberSelector::send_invitation(Invitation invitation) {
     continuations.merge(collect_continuations(node_.get_job(call.job_id())->log->list_entries()));
     for (const auto& [span_id, span] : continuations)
       call.mutable_invite()->add_known_continuation_ids(span_id);
+    for (const NodeId node_id : invitation.continuation_source_ids)
+      call.mutable_invite()->add_continuation_source_ids(node_id);
   }
   if (invitation.checks_links) {
     record_probe("engine.check_links");
@@ -145,6 +160,10 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     invitation.checks_links = true;
     send_invitation(std::move(invitation));
     return;
+  }
+  if (add_continuation_sources(invitation.selection, invitation.continuation_source_ids)) {
+    record_probe("engine.request_continuations");
+    return send_invitation(std::move(invitation));
   }
   if (!needs_all_machines_) omit_paused_machines(invitation);
   const auto get_member_id = [&](NodeId node_id) {

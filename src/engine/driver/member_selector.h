@@ -78,6 +78,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
     std::vector<NodeId> node_ids = {};
     std::vector<NodeId> member_ids = {};  // Those that the attempt has already, by slot.
     std::set<NodeId> unusable_ids = {};
+    std::set<NodeId> continuation_source_ids = {};
     bool requires_entries = false;
     bool lists_entries = false;
     bool checks_links = false;

@@ -1,9 +1,12 @@
 #include "engine/driver/planned_stop.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace neroli {
 namespace {
@@ -24,6 +27,8 @@ void PlannedStop::request_stop(std::function<void()> completion) {
   lost_drivers_.clear();
   is_released_ = false;
   exchange_poll_count_ = 0;
+  start_time_ = poll_time_ = node_.get_environment().clock->get_time();
+  time_without_progress_ = {};
   for (const auto& [job_id, driver_id] : node_.list_drivers()) {
     driverless_poll_counts_[job_id] = 0;
     initial_job_ids_.insert(job_id);
@@ -65,8 +70,25 @@ bool PlannedStop::extend_for_exchange() {
          exchange_poll_count_++ < kMaxExchangePollCount;
 }
 
+// An exit would discard the runs that this node has yet to send or to save.
+bool PlannedStop::has_timed_out() {
+  const Environment& environment = node_.get_environment();
+  const TimePoint now = environment.clock->get_time();
+  const std::uint64_t used_bytes = environment.file_system->get_usage().used_bytes;
+  const bool has_written = std::exchange(used_disk_bytes_, used_bytes) < used_bytes;
+  if (!std::exchange(has_running_attempt_, false) && !has_written)
+    time_without_progress_ += now - poll_time_;
+  poll_time_ = now;
+  return time_without_progress_ >= node_.get_resources().tuning.stop_timeout;
+}
+
 void PlannedStop::schedule_poll(Duration delay) {
   timer_ = node_.get_environment().clock->start_timer(delay, [this] {
+    if (has_timed_out()) {
+      record_probe("engine.stop_timeout");
+      spdlog::warn("the handover makes no progress; leaving without it");
+      return finish_stop();
+    }
     const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
     std::erase_if(driverless_poll_counts_,
                   [&](const auto& entry) { return !driver_ids.contains(entry.first); });
@@ -93,7 +115,8 @@ void PlannedStop::schedule_poll(Duration delay) {
 void PlannedStop::poll_driver(const std::string& job_id, NodeId driver_id) {
   wire::SearchCall call;
   call.set_job_id(job_id);
-  call.mutable_leave();
+  call.mutable_leave()->set_stop_microseconds((poll_time_ - start_time_) /
+                                              std::chrono::microseconds(1));
   ++running_poll_count_;
   node_.call_nodes(call, {driver_id}, [this, job_id, driver_id](const GatherReplies& replies) {
     wire::LeaveReply reply;
@@ -106,6 +129,7 @@ void PlannedStop::poll_driver(const std::string& job_id, NodeId driver_id) {
     if (is_driver_lost) lost_drivers_.emplace(job_id, driver_id);
     if (is_driver_lost || has_released) driverless_poll_counts_.erase(job_id);
     if (!has_released) is_released_ = false;
+    has_running_attempt_ |= reply.is_needed() && reply.has_running_attempt();
     // A new attempt could invite this node during kLeavePollInterval.
     if (--running_poll_count_ == 0) schedule_poll(is_released_ ? Duration{} : kLeavePollInterval);
   });

@@ -31,7 +31,7 @@ class PlannedStop {
   PlannedStop& operator=(const PlannedStop&) = delete;
 
   // Runs `completion` once, when no driver needs this node any more or answers, and no outcome
-  // is pending. A call during a stop waits for the same release.
+  // is pending, or at stop_timeout. A call during a stop waits for the same release.
   void request_stop(std::function<void()> completion);
 
   // Returns false once only jobs that started or grew after the signal delay the stop. A long queue
@@ -42,6 +42,7 @@ class PlannedStop {
   void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
   void add_released_jobs(const std::map<std::string, NodeId>& driver_ids);
   bool extend_for_exchange();
+  bool has_timed_out();
   void finish_stop();
   void schedule_poll(Duration delay);
   void poll_driver(const std::string& job_id, NodeId driver_id);
@@ -61,6 +62,12 @@ class PlannedStop {
   std::size_t running_poll_count_ = 0;
   int exchange_poll_count_ = 0;
   bool is_exchanging_ = false;  // At the last poll.
+  TimePoint start_time_;
+  Duration time_without_progress_{};
+  // Of the last poll.
+  TimePoint poll_time_;
+  std::uint64_t used_disk_bytes_ = 0;
+  bool has_running_attempt_ = false;  // Of a driver that needs this node.
   std::unique_ptr<Timer> timer_;
 };
 

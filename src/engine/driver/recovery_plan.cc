@@ -353,7 +353,9 @@ std::vector<RestorableState> list_restorable_states(
                     !input.is_solution_known && state->solution_keys().empty());
     const std::uint64_t attempt_count =
         recovery_count - get_sum(state->counters(), kRecoveryCounter);
-    if (!replay || is_replay_diverging(*state, *replay, attempt_count)) {
+    const auto can_replay = [&](const auto& step) { return can_replay_step(*state, step.step()); };
+    if (!replay || !std::ranges::all_of(replay->plan.steps(), can_replay) ||
+        is_replay_diverging(*state, *replay, attempt_count)) {
       record_probe("engine.skip_unrecoverable_state");
       continue;
     }

@@ -153,6 +153,12 @@ bool CopySender::has_copies(std::uint64_t step) const {
   return unconfirmed_keys_.empty() || std::get<0>(*unconfirmed_keys_.begin()) > step;
 }
 
+bool CopySender::is_copying(std::uint64_t step) const {
+  const auto is_deferred = [this](const EntryKey& key) { return log_->is_copy_deferred(key); };
+  return !has_copies(step) &&
+         (!transfers_.empty() || std::ranges::any_of(unconfirmed_keys_, is_deferred));
+}
+
 bool CopySender::is_stored_on_nodes(std::uint64_t step) const {
   const auto is_node = [this](NodeId id) { return environment_.configuration->contains(id); };
   const auto is_stored_on_node = [&](const EntryPointer& entry) {

@@ -39,12 +39,24 @@ std::optional<wire::SearchState> restore_listed_state(wire::SearchState state,
   return state;
 }
 
-void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply,
-                    std::span<const std::uint64_t> known_continuation_ids) {
-  for (auto& [span_id, span] : collect_continuations(entries)) {
-    if (std::ranges::count(known_continuation_ids, span_id) == 0)
-      *reply.add_continuations() = std::move(span);
+std::set<std::uint64_t> list_omitted_continuation_ids(const wire::InviteReply& reply) {
+  std::set<std::uint64_t> span_ids;
+  for (const wire::EntryHeader& entry : reply.entries()) {
+    for (const wire::StepSpan& span : entry.state().step_spans()) {
+      if (span.omits_intervals()) span_ids.insert(span.history_id());
+    }
   }
+  return span_ids;
+}
+
+void encode_continuations(const EntryList& entries, std::span<const std::uint64_t> known_ids,
+                          wire::InviteReply& reply) {
+  for (auto& [span_id, span] : collect_continuations(entries)) {
+    if (std::ranges::count(known_ids, span_id) == 0) *reply.add_continuations() = std::move(span);
+  }
+}
+
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply) {
   std::uint64_t history_id = 0;
   std::uint64_t attempt_id = 0;
   IntervalDeltaCoder coder;

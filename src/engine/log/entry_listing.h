@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -11,18 +12,24 @@
 
 // A node tells a driver which entries it holds. Consecutive entries are similar, so a listing has
 // only the differences of their IDs and intervals. The intervals of a continuation come from all
-// members and are in every later state, so a listing has them at most once, outside its states.
+// members and are in every later state, so a listing omits them, and the driver asks one node.
 namespace neroli {
 
 // The logged counts are those of `job_digest`: an analysis leaves entries of several searches.
 // Precondition: `entries` are in the order of descending steps.
-void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply,
-                    std::span<const std::uint64_t> known_continuation_ids = {});
+void encode_listing(const EntryList& entries, std::uint64_t job_digest, wire::InviteReply& reply);
+
+// Adds the spans that encode_listing omits, except those with `known_ids`.
+void encode_continuations(const EntryList& entries, std::span<const std::uint64_t> known_ids,
+                          wire::InviteReply& reply);
 
 using Continuations = std::map<std::uint64_t, wire::StepSpan>;  // By history ID.
 
 // Returns the spans with intervals in the states of `entries`.
 Continuations collect_continuations(const EntryList& entries);
+
+// Returns the IDs of the spans that the states of `reply` omit.
+std::set<std::uint64_t> list_omitted_continuation_ids(const wire::InviteReply& reply);
 
 // Returns the state that a listing has shortened, or nothing if one of its spans is missing.
 std::optional<wire::SearchState> restore_listed_state(wire::SearchState state,

@@ -19,7 +19,7 @@ class EntryListingTest : public ::testing::Test {
     wire::SearchState state;
     record_step(state);
     state.set_step(1);
-    record_continuation(state, intervals);
+    record_continuation(state, intervals, /*max_bytes=*/0);
     continuation_id = get_history_id(state, 1);
     while (entries.size() < 8) {
       state.set_step(state.step() + 1);
@@ -37,13 +37,16 @@ class EntryListingTest : public ::testing::Test {
 
 TEST_F(EntryListingTest, ListsAnUnknownContinuationOnce) {
   encode_listing(entries, /*job_digest=*/0, reply);
+  EXPECT_EQ(list_omitted_continuation_ids(reply), std::set{continuation_id});
+  encode_continuations(entries, /*known_ids=*/{}, reply);
   ASSERT_EQ(reply.continuations_size(), 1);
   EXPECT_EQ(reply.continuations(0).continued_intervals_size(), 2 * kIntervalCount);
   EXPECT_LT(reply.ByteSizeLong(), reply.continuations(0).ByteSizeLong() + kIntervalCount);
 }
 
 TEST_F(EntryListingTest, OmitsAContinuationThatTheDriverKnows) {
-  encode_listing(entries, /*job_digest=*/0, reply, std::span(&continuation_id, 1));
+  encode_listing(entries, /*job_digest=*/0, reply);
+  encode_continuations(entries, std::span(&continuation_id, 1), reply);
   EXPECT_LT(reply.ByteSizeLong(), kIntervalCount);
   const wire::SearchState& listed_state = reply.entries(0).state();
   EXPECT_FALSE(restore_listed_state(listed_state, {}));

@@ -92,10 +92,23 @@ void AttemptMember::request_future_links() {
   }
 }
 
+// A task can also wait for the hung disk of the only node, which no watchdog ends.
+bool AttemptMember::is_progressing() const {
+  constexpr int kTimeoutsPerTask = 6;
+  const Duration max_idle_time = has_task() ? kTimeoutsPerTask * node_.tuning.handover_timeout
+                                            : node_.tuning.interruption_delay;
+  return phase_ != Phase::kFailed &&
+         environment_.clock->get_time() - activity_time_ < max_idle_time;
+}
+
 bool AttemptMember::needs_draining_nodes(const wire::QueryActivity& query) const {
   const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
-  return phase_ != Phase::kFailed && (replay_ || is_before_step_end(query.leaving_step()) ||
-                                      std::ranges::any_of(query.leaving_node_ids(), is_awaited));
+  const std::uint64_t checkpoint_step = query.replacing_checkpoint_step();
+  const bool is_copying = checkpoint_step != 0 && (is_before_step_end(checkpoint_step - 1) ||
+                                                   job_->copy_sender->is_copying(checkpoint_step));
+  return phase_ != Phase::kFailed &&
+         (replay_ || is_copying || is_before_step_end(query.leaving_step()) ||
+          std::ranges::any_of(query.leaving_node_ids(), is_awaited));
 }
 
 }  // namespace neroli

@@ -398,8 +398,8 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
 
 void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
   // The job ID becomes a part of file names.
-  if (is_stopping_ || disk_watchdog_.is_hung() || !parse_job_id(part.job_id()) ||
-      host_.is_job_ended(part.job_id()))
+  if (is_stopping_ || environment_.configuration->is_provisional(resources_.node_id) ||
+      disk_watchdog_.is_hung() || !parse_job_id(part.job_id()) || host_.is_job_ended(part.job_id()))
     return refuse_copy(*environment_.network, sender, part);
   if (!has_read_files_) {
     deferred_calls_.emplace_back([=, this] { handle_copy_part(sender, part); });
@@ -446,7 +446,8 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
   if (call.has_invite()) {
     answer_invite(origin, call, reply);
   } else if (call.has_leave()) {
-    reply(handle_leave_(call.job_id(), origin).SerializeAsString());
+    const std::chrono::microseconds stop_duration(call.leave().stop_microseconds());
+    reply(handle_leave_(call.job_id(), origin, stop_duration).SerializeAsString());
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
   } else if (call.has_discard()) {
@@ -470,6 +471,7 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
   if (query.stops_lookahead()) answer.set_lookahead_round(member->stop_lookahead());
   if (query.has_first_interrupted_round()) member->interrupt_steps(query.first_interrupted_round());
   answer.set_is_active(member->is_active());
+  answer.set_is_progressing(member->is_progressing());
   answer.set_has_task(member->has_task());
   answer.set_waits_for_thread(member->get_thread_wait_time() > Duration::zero());
   if (auto progress = member->get_step_progress())
@@ -540,9 +542,11 @@ void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
     member->second->set_listed_entries(entries);
   environment_.compute_executor->submit_short_work(
       [answer, entries = std::move(entries), job_digest = compute_job_digest(invite),
-       known_ids = invite.known_continuation_ids()] {
-        encode_listing(entries, job_digest, *answer,
-                       {known_ids.data(), known_ids.data() + known_ids.size()});
+       known_ids = std::vector(invite.known_continuation_ids().begin(),
+                               invite.known_continuation_ids().end()),
+       is_source = std::ranges::count(invite.continuation_source_ids(), resources_.node_id) > 0] {
+        encode_listing(entries, job_digest, *answer);
+        if (is_source) encode_continuations(entries, known_ids, *answer);
       },
       [this, answer, reply, invite] { check_links(invite, answer, reply); });
 }

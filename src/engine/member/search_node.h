@@ -77,7 +77,8 @@ class SearchNode {
   // Returns the node that has last invited this one, by job.
   [[nodiscard]] std::map<std::string, NodeId> list_drivers() const;
 
-  using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id)>;
+  using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id,
+                                                      Duration stop_duration)>;
   void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
   void set_readiness_check(std::function<bool(NodeId)> is_ready) {
     is_node_ready_ = std::move(is_ready);

@@ -28,8 +28,13 @@ std::uint64_t get_entry_history_id(const wire::SearchState& state, wire::EntryKi
 
 // Returns true if `step` continues an interrupted one.
 bool is_continuation(const wire::SearchState& state, std::uint64_t step);
+// Returns false if `step` is a continuation or precedes one, and the state has lost its intervals.
+bool can_replay_step(const wire::SearchState& state, std::uint64_t step);
 // Returns the intervals that `step` runs if it is a continuation, and otherwise none.
+// Precondition: the state has not lost them.
 IntervalSet list_continued_intervals(const wire::SearchState& state, std::uint64_t step);
+// Returns the size of the intervals of the continuations from `first_step` on.
+std::uint64_t count_continuation_bytes(const wire::SearchState& state, std::uint64_t first_step);
 
 // Returns true if a search in `state` may use the entry.
 bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& state);
@@ -37,8 +42,11 @@ bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& sta
 // Adds state.step to the history.
 void record_step(wire::SearchState& state);
 
-// Adds state.step to the history as a continuation. Precondition: `intervals` is not empty.
-void record_continuation(wire::SearchState& state, const IntervalSet& intervals);
+// Adds state.step to the history as a continuation. Every snapshot and join has the state, so the
+// continuations before the last two lose their intervals beyond `max_bytes`, the oldest first.
+// Precondition: `intervals` is not empty.
+void record_continuation(wire::SearchState& state, const IntervalSet& intervals,
+                         std::uint64_t max_bytes);
 
 // Gives state.step and all later steps a history that no existing entry has. `branch_id` is unique.
 void branch_history(wire::SearchState& state, std::uint64_t branch_id);

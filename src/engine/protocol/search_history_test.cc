@@ -79,7 +79,7 @@ TEST(SearchHistoryTest, UnfinishedIntervalsEnterTheIdsOfTheOutputAndOfLaterSteps
   for (const IntervalSet& unfinished : {IntervalSet(), IntervalSet{{0, 9}}, IntervalSet{{0, 19}}}) {
     wire::SearchState state = create_state_at_step_five();
     state.set_step(6);
-    if (!unfinished.empty()) record_continuation(state, unfinished);
+    if (!unfinished.empty()) record_continuation(state, unfinished, /*max_bytes=*/0);
     append_steps(state, wire::ROUND_ACTION_STEP, 0, 1);
     input_ids.insert(get_entry_history_id(state, wire::ENTRY_KIND_SNAPSHOT, 5));
     output_ids.insert(get_entry_history_id(state, wire::ENTRY_KIND_OUTPUT, 5));
@@ -88,6 +88,29 @@ TEST(SearchHistoryTest, UnfinishedIntervalsEnterTheIdsOfTheOutputAndOfLaterSteps
   EXPECT_EQ(input_ids.size(), 1);
   EXPECT_EQ(output_ids.size(), 3);
   EXPECT_EQ(later_ids.size(), 5) << "only the uninterrupted search has one span for both steps";
+}
+
+TEST(SearchHistoryTest, OldContinuationsLoseTheirIntervalsAndKeepTheirIds) {
+  constexpr std::uint64_t kIntervalCount = 1000;
+  constexpr std::uint64_t kMaxBytes = 3 * kIntervalCount * sizeof(PrefixInterval);
+  IntervalSet intervals;
+  for (KeyWord index = 0; index < kIntervalCount; ++index)
+    intervals.push_back({4 * index, (4 * index) + 1});
+  wire::SearchState bounded = create_state_at_step_five();
+  wire::SearchState whole = bounded;
+  for (std::uint64_t step = 6; step < 106; ++step) {
+    for (wire::SearchState* state : {&bounded, &whole}) state->set_step(step);
+    record_continuation(bounded, intervals, kMaxBytes);
+    record_continuation(whole, intervals, UINT64_MAX);
+  }
+  EXPECT_EQ(count_continuation_bytes(bounded, /*first_step=*/0), kMaxBytes);
+  for (std::uint64_t step = 0; step < 106; ++step) {
+    SCOPED_TRACE(testing::Message() << "step=" << step);
+    EXPECT_EQ(can_replay_step(bounded, step), step < 5 || step >= 103);
+    EXPECT_EQ(is_continuation(bounded, step), step >= 6);
+    EXPECT_EQ(get_entry_history_id(bounded, wire::ENTRY_KIND_OUTPUT, step),
+              get_entry_history_id(whole, wire::ENTRY_KIND_OUTPUT, step));
+  }
 }
 
 TEST(SearchHistoryTest, PhaseEntersTheIdAndIsRestoredByAReplay) {

@@ -141,10 +141,14 @@ struct SearchTuning {
   Duration driver_straggler_timeout = std::chrono::milliseconds(1600);
   // A member that has not left within this time, during ordinary rounds, leaves by a handover.
   Duration drain_timeout = std::chrono::seconds(35);
-  // A step that delays a handover for this long is interrupted.
+  // A step that delays a handover for this long is interrupted, and a replay after twice as long.
   Duration interruption_delay = std::chrono::seconds(2);
-  // Any other work that delays a stopping member for this long is repeated without it.
+  // A round that delays a stopping member, and makes no progress for this long, is repeated.
   Duration handover_timeout = std::chrono::seconds(20);
+  // A stop ends when it has waited this long in all without a running attempt or a write.
+  Duration stop_timeout = std::chrono::seconds(60);
+  // A state keeps the intervals of its last two continuations, and of earlier ones up to this size.
+  std::uint64_t max_continuation_bytes = std::uint64_t{512} << 10;
   // The driver looks for stragglers within a step from this many positions per member on. In a
   // smaller one, fixed costs make a member look slow.
   std::uint64_t min_monitored_position_count = 20'000;
