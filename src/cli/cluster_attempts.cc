@@ -16,20 +16,10 @@ constexpr std::size_t kMaxConcurrentAttempts = 512;
 // An attempt can wait for others, or have hundreds of pieces, so probes detect a failed node.
 constexpr std::chrono::minutes kAttemptTimeout{10};
 constexpr std::chrono::seconds kProbeInterval{1};
-constexpr std::chrono::seconds kProbeTimeout{3};
+constexpr std::chrono::seconds kRetryTimeout{3};
 constexpr std::chrono::seconds kSilentProbeInterval{15};
 
 class AttemptStoppedError : public std::exception {};
-
-bool probe_node(const client::Endpoint& endpoint) {
-  try {
-    client::HttpConnection(endpoint, "")
-        .send_request({client::Method::kGet, "/healthz", ""}, kProbeTimeout);
-    return true;
-  } catch (const client::ConnectionError&) {
-    return false;
-  }
-}
 
 // Assumes that all nodes are like the one that answers.
 std::size_t count_cluster_threads(const client::ClusterAccess& access) {
@@ -48,7 +38,7 @@ std::size_t count_cluster_threads(const client::ClusterAccess& access) {
 ClusterAttemptRunner::ClusterAttemptRunner(client::ClusterAccess access, std::size_t thread_count) {
   const std::size_t cluster_thread_count = count_cluster_threads(access);
   if (thread_count == 0) thread_count = cluster_thread_count;
-  access.retry_timeout = kProbeTimeout;  // Then run_attempt records the failure, and continues.
+  access.retry_timeout = kRetryTimeout;  // Then run_attempt records the failure, and continues.
   for (std::size_t index = 0; index < std::min(thread_count, kMaxConcurrentAttempts); ++index) {
     clients_.emplace_back(access).select_node(
         access.endpoints[index % access.endpoints.size()].address);
@@ -95,7 +85,7 @@ void ClusterAttemptRunner::check_node(const client::Endpoint& endpoint,
       (state.is_silent || wait_duration > kProbeInterval)) {
     state.next_probe_time = Clock::time_point::max();
     lock.unlock();
-    const bool is_silent = !probe_node(endpoint);
+    const bool is_silent = !client::probe_endpoint(endpoint);
     if (is_silent) {
       record_outcome("the cluster is unavailable (" + address + " does not answer)");
     } else if (wait_duration > kProbeInterval) {

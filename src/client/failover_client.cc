@@ -3,12 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
 #include <string_view>
 #include <thread>
 #include <utility>
+
+#include "base/parallel.h"
 
 namespace neroli::client {
 namespace {
@@ -23,6 +26,7 @@ constexpr milliseconds kMaxBackoff{1'000};
 // Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
+constexpr std::size_t kMaxConcurrentProbes = 128;
 // Replaces kDefaultMinProgressBytes once a pass has found no node that is fast enough for that.
 constexpr std::size_t kSlowLinkMinProgressBytes = std::size_t{4} << 10;
 
@@ -39,6 +43,16 @@ std::optional<std::string> find_error_message(const Json& body) {
 
 bool is_retryable_status(int status) { return status == 408 || status == 429 || status >= 500; }
 
+bool probe_endpoint(const Endpoint& endpoint) {
+  try {
+    HttpConnection(endpoint, "")
+        .send_request({Method::kGet, "/healthz", ""}, kInitialResponseTimeout);
+    return true;
+  } catch (const ConnectionError&) {
+    return false;
+  }
+}
+
 FailoverClient::FailoverClient(ClusterAccess access)
     : access_(std::move(access)), token_(access_.read_token()) {
   std::ranges::shuffle(access_.endpoints, std::random_device());
@@ -52,6 +66,7 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
   bool accepts_slow_reply = has_slow_link_;
+  bool has_probed = access_.endpoints.size() <= kMaxAttemptsPerPass;
   std::string last_failure;
   while (true) {
     const std::size_t attempts_per_pass = get_attempts_per_pass();
@@ -112,6 +127,9 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
     }
     if (refresh_endpoints()) continue;
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
+    // After a large shrink, most endpoints of an old file are gone.
+    if (node_failure.empty() && !std::exchange(has_probed, true) && select_answering_node())
+      continue;
     if (slow_reply_count > 0 && !accepts_slow_reply) {
       accepts_slow_reply = true;
       has_slow_link_ = 2 * slow_reply_count > attempts_per_pass;
@@ -150,6 +168,20 @@ bool FailoverClient::refresh_endpoints() {
   access_.endpoints = std::move(endpoints);
   switch_node();
   return true;
+}
+
+bool FailoverClient::select_answering_node() {
+  const std::size_t count = access_.endpoints.size();
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<std::size_t> answering_index = count;
+  std::stop_source stop_source;
+  run_in_parallel(std::min(count, kMaxConcurrentProbes), stop_source, [&] {
+    for (std::size_t index = 0; answering_index == count && (index = next_index++) < count;) {
+      if (probe_endpoint(access_.endpoints[index])) answering_index = index;
+    }
+  });
+  if (answering_index < count) select_node(access_.endpoints[answering_index].address);
+  return answering_index < count;
 }
 
 void FailoverClient::switch_node() {

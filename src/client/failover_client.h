@@ -50,6 +50,9 @@ struct ClusterAccess {
 // Returns true for an HTTP status that leaves the outcome of a request unknown.
 bool is_retryable_status(int status);
 
+// Returns true if a server answers at `endpoint` within a few seconds, with any status.
+bool probe_endpoint(const Endpoint& endpoint);
+
 // Returns true if the body of a 2xx response has the form of a node's reply to the request. Another
 // server can have the port of a stopped node.
 using ReplyValidator = std::function<bool(const Json& body)>;
@@ -92,6 +95,8 @@ class FailoverClient {
   bool refresh_token();
   // Returns true if the endpoints have changed.
   bool refresh_endpoints();
+  // Probes all endpoints at once. Returns true if it has selected one that answers.
+  bool select_answering_node();
 
   ClusterAccess access_;
   std::string token_;

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import signal
 import subprocess
 import threading
@@ -197,6 +198,15 @@ class FailoverTest(MockClusterCase):
         self.replies = [(None, None), (None, None), create_batch_reply(503)] * 3
         self.run_neroli("submit", PARKING, "--timeout", 0, expected_status=3)
         self.assertEqual(len(self.requests), 6)
+
+    def test_one_remaining_node_of_hundreds_is_found(self):
+        self.run_neroli("cluster", "init", "--dir", "wide", "--local", 300)
+        config = self.directory / "wide" / "cluster.toml"
+        address = f'http_address = "127.0.0.1:{self.start_mock_node()}"'
+        config.write_text(re.sub(r"http_address = .*", address, config.read_text(), count=1))
+        for _ in range(3):
+            self.replies = [create_batch_reply(202)] * 2  # One can go to the probe.
+            self.run_neroli("submit", PARKING, "--config", config, "--timeout", 0)
 
     def test_pause_of_the_client_is_no_outage(self):
         self.delay_seconds = 0.5

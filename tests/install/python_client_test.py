@@ -3,6 +3,7 @@
 import importlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -141,6 +142,14 @@ class ClientTest(CommandTest):
             self.assert_expected_result(HUARONG_DAO, job["result"])
             job_ids.append(job["id"])
         self.assertCountEqual([job["id"] for job in self.client.list_jobs()], job_ids)
+
+    def test_finds_one_remaining_node_of_hundreds(self):
+        [port, *_] = re.findall(r'http_address = ".*:(\d+)"', self.config.read_text())
+        # The node listens only on the first of these hosts.
+        addresses = [f"127.0.{index}.1:{port}" for index in range(250)]
+        token = (self.config.parent / "token").read_text().strip()
+        for _ in range(3):
+            self.assertEqual([*neroli.Client(addresses, token, retry_timeout=0).list_jobs()], [])
 
     def test_submission_without_a_majority_is_repeated_with_its_key(self):
         self.run_cluster("down", "--id", "1,2")

@@ -10,6 +10,7 @@ import ssl
 import time
 import urllib.parse
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ MAX_RESPONSE_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
 # Fewer than half of the nodes are faulty, so this many random nodes include a working one.
 MAX_ATTEMPTS_PER_PASS = 20
+MAX_CONCURRENT_PROBES = 128
 
 
 def is_loopback_host(host: str) -> bool:
@@ -82,6 +84,25 @@ class Endpoints:
             return http.client.HTTPConnection(host, port, timeout=timeout)
         return http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls_context)
 
+    def select_answering_node(self) -> bool:
+        """Probes all nodes at once. Returns True if it has selected one that answers."""
+        with ThreadPoolExecutor(MAX_CONCURRENT_PROBES) as executor:
+            answers = list(executor.map(self._probe_node, self.nodes))
+        if any(answers):
+            self.index = answers.index(True)
+        return any(answers)
+
+    def _probe_node(self, node: tuple[str, int]) -> bool:
+        connection = self.create_connection(*node, INITIAL_RESPONSE_TIMEOUT_SECONDS)
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            connection.request("GET", "/healthz")
+            connection.getresponse()
+            return True
+        return False
+
 
 class FailoverTransport:
     """Stays with the node that answered last. Each request has its own connection."""
@@ -111,6 +132,7 @@ class FailoverTransport:
         retry_deadline = time.monotonic() + self._retry_timeout + server_wait
         response_timeout = INITIAL_RESPONSE_TIMEOUT_SECONDS
         backoff = 0.01
+        has_probed = len(self._endpoints.nodes) <= MAX_ATTEMPTS_PER_PASS
         while True:
             endpoints = self._endpoints
             authorization = {"Authorization": f"Bearer {endpoints.access.token}"}
@@ -147,6 +169,11 @@ class FailoverTransport:
                 endpoints.index = (index + 1) % len(endpoints.nodes)
             if self._refresh_endpoints(endpoints):
                 continue
+            # After a large shrink, most addresses of an old file are gone.
+            if not node_failure and not has_probed:
+                has_probed = True
+                if endpoints.select_answering_node():
+                    continue
             is_overdue = time.monotonic() >= retry_deadline
             if 2 * len(refusals) > attempt_count or (refusals and is_overdue):
                 raise refusals[0]
