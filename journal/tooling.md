@@ -186,3 +186,9 @@ failed there at first: Selenium reaches ChromeDriver through the name `localhost
 At af1c36a a later test, which dials a peer named `localhost`, failed there for the same reason. That one
 was a fault of the product: a listener took the name for 127.0.0.1 and served plain HTTP, while peers and
 clients asked the resolver. All three now replace the name themselves.
+
+## How CI shares the cores
+
+With at least 8 cores, `test` confines each Python test to as many cores of its own as its `PROCESSORS`
+property declares. The other stages run beside it at idle priority. Their fuzzers, and their tests with
+the label `gtest_real_time`, wait until `test` has ended. With fewer cores, the stages run in order.
