@@ -113,3 +113,15 @@ plus distance is at most the optimum plus 2K, so one partial search from the sta
 
 Inserting sorted rows made a whole table of 5.3 million rows only a little faster (30 CPU seconds instead of 37), and hardly smaller. Writing
 the pages without a copy ended the known issue of the memory.
+
+## The tests of a removal
+
+| test | decides |
+| --- | --- |
+| The solution is replayed without the piece and its moves. | If that is shorter, the piece is not removable. If it is as long, a search may end one depth earlier. |
+| The driver searches on one thread, up to `max_local_removal_positions` for all pieces. | Small puzzles |
+| Without the piece, the goal's pieces still cannot [reach their anchors](../docs/keys.md#fields-and-words). | An unsolvable puzzle stays so. |
+| Each remaining piece gets a search like one with `solution_only`, on the job's share. | It ends as soon as any solution is shorter, or its lower bound decides. The [beam search and the bounds](../docs/bounded-search.md) apply. |
+
+The invitations to such a search carry the job's outcome so far and the remaining pieces, and every node keeps the latest in memory. A new
+driver gets them in the replies to its first invitation, and resumes that search from the logs. Only a restart of all nodes repeats the job.
