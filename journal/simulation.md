@@ -114,3 +114,7 @@ The missing confirmation round has a counterexample with 3 nodes and one restart
 
 The depth model has 1.1 million states on the 2 × 2 grid with two frames. Two frames together with a
 lost frame exceeded 2 GB in its first version, so the grid checks them separately.
+
+## When faults start
+
+Most faults start right after a random message, on its sender or receiver, because most simulated time is idle. Some seeds have none.
