@@ -9,4 +9,7 @@
 
 **Fix.** The dropped lines next to the grid, without their separators and cut to its width, are added one by one. If that gives a lot, the file is refused. No resemblance is judged: words hardly ever consist of vehicles.
 
-**Test.** `GridBoundsTest.DropsNoRowOfALotForASpaceOrAComment`.
+The same model found a pack whose card on one line, with `/` and `0`, was a note of its neighbor, and a first row `2 1` that was a size if a note followed the grid.
+A line that is a whole board is now never text, and a size is compared with the rows alone.
+
+**Tests.** `GridBoundsTest.DropsNoRowOfALotForASpaceOrAComment` and the two after it.

@@ -638,7 +638,8 @@ void check_no_key_in_text(const TextLine& line, const CellGrid& grid,
 bool is_text_of_grid(LineBlock block, LineBlock other_block, const ReadOptions& options) {
   const LineBlock lines(std::min(block.begin(), other_block.begin()),
                         std::max(block.end(), other_block.end()));
-  if (lines.size() > std::size_t{2} * kMaxBoardSide) return false;
+  if (lines.size() > std::size_t{2} * kMaxBoardSide || std::ranges::any_of(block, is_joined_board))
+    return false;
   if (block.size() == 1 && !has_joined_rows(block[0].text) && other_block.size() > 1) {
     // A line that can also be a row is no puzzle either; its grid gets the error.
     const OuterLine outer = analyze_outer_line(block[0], lines);
@@ -688,7 +689,7 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
   blocks = join_text_blocks(blocks, options);
   const bool can_have_goal = options.format == PuzzleFormat::kAuto && blocks.size() == 2 &&
                              can_be_start_and_goal(blocks[0], blocks[1], options);
-  if (is_single_grid(lines, options)) {
+  if (std::ranges::none_of(lines, is_joined_board) && is_single_grid(lines, options)) {
     if (can_have_goal) check_no_touching_goal(lines, blocks[1], options);
     if (options.format == PuzzleFormat::kAuto && blocks.size() > 1)
       check_no_merged_pack(lines, blocks, options);

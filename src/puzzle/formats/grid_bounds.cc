@@ -7,6 +7,7 @@
 #include <deque>
 #include <ranges>
 
+#include "puzzle/formats/importers.h"
 #include "puzzle/formats/outer_line.h"
 #include "puzzle/formats/prose.h"
 
@@ -294,10 +295,12 @@ GridReading choose_reading(LineSpan lines, bool has_title, const ReadOptions& op
   std::optional<GridReading> sized = select_sized_reading(lines, options);
   // A first row such as "2,,3" has two numbers too.
   if (sized && !has_complete_tiles(lines)) {
-    const bool can_be_row = is_size_line(lines[0].text) && !sized->drawing.exit &&
-                            analyze_outer_line(lines[0], lines).can_be_row;
+    // From the size to the last row, without a title and a note.
+    const LineSpan rows(std::ranges::find_if(lines, is_size_line, &TextLine::text),
+                        sized->lines.end());
+    const bool can_be_row = !sized->drawing.exit && analyze_outer_line(rows[0], rows).can_be_row;
     if (can_be_row && options.format == PuzzleFormat::kAuto)
-      ambiguity = make_ambiguity(lines[0], "size", can_be_row);
+      ambiguity = make_ambiguity(rows[0], "size", can_be_row);
     if (!can_be_row) return std::move(*sized);
   }
   const auto is_proven = [&](const GridReading& reading, bool omits_possible_row) {
@@ -336,9 +339,22 @@ BoundedGrid find_grid_bounds(LineSpan lines, const ReadOptions& options) {
   return grid;
 }
 
+bool is_joined_board(const TextLine& line) {
+  constexpr int kMinColumnCount = 3;  // A date has two.
+  if (!has_joined_rows(line.text)) return false;
+  try {
+    const CellGrid grid = read_drawing_cells(parse_drawing({&line, 1}).rows);
+    return grid.column_count >= kMinColumnCount && has_cell(grid, ".") &&
+           has_connected_pieces(grid);
+  } catch (const PuzzleError&) {
+    return false;
+  }
+}
+
 void check_no_row_in_text(const BoundedGrid& grid, const ReadOptions& options) {
   for (const TextLine& line : grid.text_lines) {
-    if (can_have_row(line, grid, options)) throw PuzzleError(make_annotation_error(line));
+    if (is_joined_board(line) || can_have_row(line, grid, options))
+      throw PuzzleError(make_annotation_error(line));
   }
   const LineSpan lines = grid.text_lines;
   if (lines.empty()) return;

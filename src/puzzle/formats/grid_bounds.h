@@ -29,4 +29,7 @@ BoundedGrid find_grid_bounds(std::span<const TextLine> lines, const ReadOptions&
 // label. Precondition: read_drawing_cells accepts the rows of `grid`.
 void check_no_row_in_text(const BoundedGrid& grid, const ReadOptions& options);
 
+// True if `line` is a whole grid with "/" between its rows, and so no title or note.
+bool is_joined_board(const TextLine& line);
+
 }  // namespace neroli

@@ -199,6 +199,19 @@ TEST(GridBoundsTest, DropsNoRowOfALotForASpaceOrAComment) {
   }
 }
 
+TEST(GridBoundsTest, TakesNoBoardOnOneLineForANote) {
+  const std::string lot = "Card 1\nBB...C\n...E.C\n.AAE.C\n...E..\n....GG\nFF....\n";
+  const std::string joined_lot = "BCCDE0/B0FDEG/AAF00G/00H000/00HII0/00H000\n";
+  for (const std::string& text :
+       {lot + "\nCard 2\n" + joined_lot, "Card 0\n" + joined_lot + "\n" + lot})
+    EXPECT_EQ(parse_puzzle_entries(text, "pack.txt").size(), 2) << text;
+  EXPECT_THAT(parse_error(lot + joined_lot), HasSubstr("line 8"));
+}
+
+TEST(GridBoundsTest, TakesNoFirstRowForASizeBecauseANoteFollows) {
+  EXPECT_THAT(parse_error("Card 2\n2 1\n. 3\nA first lesson."), HasSubstr("ragged grid"));
+}
+
 TEST(GridBoundsTest, TakesNoRowWithAnErrorOfASpreadsheetForText) {
   for (const char* text : {"#DIV/0!,1,3\n7,2,5\n8,0,6", "4,1,3\n7,0,5\n8,#REF!,6"})
     EXPECT_THAT(parse_error(text), HasSubstr("\"#")) << text;
