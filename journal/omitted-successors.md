@@ -183,3 +183,26 @@ bits, and a search from several goals has no parity. The prototype also does not
 The bit-sliced generator counts all cells that the piece of r can enter: in its direction under `slide`, and anywhere under `piece`.
 An identical piece can pass the anchor of r's source, and so precede its reverse, only by a step down from that row or
 the one above. A move with such a step is not omitted.
+
+## The rule and its proof
+
+While it expands depth d, the search loads the nearby positions of depth d − 1 into a filter that may
+forget a key but never invents one, and passes it to `MoveGenerator::set_previous_depth`. A generator
+handles its moves in a fixed order, and drops each successor that it finds in the filter. The first
+such move of a position q is its *back move* r. After that, it omits a move m of another piece if the
+reverse of r precedes m in that order, and m enters no cell which r enters.
+
+**No position is lost, and none changes depth.** Let p have depth d + 1. Among the moves from depth d to
+p, let m, from q, be one that no other precedes. Suppose that m is omitted.
+
+1. Then q has a back move r to a position o of depth d − 1, whose reverse precedes m.
+2. The two moves are of different pieces, both are legal in q, and they enter disjoint cells. So each is
+   still legal after the other, and so is its reverse.
+3. Let s be o after m. It is one move from o and one move from p, so its depth is d.
+4. The reverse of r leads from s to p and precedes m. That contradicts the choice of m.
+
+So every position of depth d + 1 is generated. The argument holds for any subset of depth d − 1 and
+for any number of positions at depth 0. A generator that is given no previous
+depth returns every neighbor, which the solution trace relies on.
+
+`tests/move_generation` compares every generator with the reference solver, for each SIMD target of the CPU, and checks this depth by depth.
