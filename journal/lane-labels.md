@@ -103,3 +103,18 @@ bits are 43% of those that vary during the walk, and one more per halving of the
 
 For `--hardest-start`, a retired record also yields one label of depth 0 per goal that it meets, whose
 costs are the distances from that goal.
+
+## Why the depths are exact
+
+**No value is too small.** Every value of a label is the length of a real path. That holds for the
+start, and restricting and extending only append real moves.
+
+**No value is too large.** Take a shortest path to x, and induct on its moves of rows' cars. Before the
+last one, the path is at some position y, to which a label gives its true depth. That label's candidate
+for the move gives x at most the depth of y, plus 1, plus the columns' remaining distances, which is the
+path's length. If the candidate is dominated, another label is at least as good. Moves preserve
+dominance, so a dominated label need not be expanded.
+
+**Omitted moves lose nothing.** `label_expander.h` lists three rules. Each omits a move only if another
+order of the same moves gives the same label, or fewer moves give one that dominates it. Whether two
+moves commute is computed from the column states, not assumed from the geometry.
