@@ -100,3 +100,14 @@ the changes, as did the functions that did not change. Together the gain is abou
 
 The target of 0.67 needs a fifth of the time. Building tables has 12%, and the rest of the conversion 3%, so it is out of reach even if both
 were free. In `apply_products`, no instruction has over 7% of the samples. It needs fewer lines per position, not a faster loop.
+
+## The division of a block
+
+`MatrixPlan` holds all legal words as the paths of a layered graph, which counts and ranks them. It cuts at the level
+with the fewest **lines**, rows plus columns, in the best of a few orientations of the board.
+
+The rows and the columns of a large block are divided into **strips**, between lines that differ next to the cut, and
+preferably on the side with fewer empty cells. A row strip and a column strip form a **band** of at most 2^22 bits per matrix,
+or 2^23 from 4 trillion legal positions on. An inner move into another band is a product too. Under the `step` metric, a band
+has four matrices, by the parities of its halves. For numbered tiles, those are the parities of the permutations, so that no
+matrix mixes reachable and unreachable columns.

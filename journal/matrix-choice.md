@@ -148,3 +148,9 @@ one run each. Weighting the forecast by the measured cost of a position, 1.8, wo
 Even a dense plan requires 50, so the search would convert at 68 million, and take about 1.35 times the best time. The fault is the forecast, which
 is up to nine times too low for a search of 330 depths. A lower threshold would be one more fitted constant. It needs an estimate of the
 share of the placements that are reachable, which nothing measures yet. The rule is unchanged.
+
+## The thresholds of a conversion
+
+A search converts when its growth predicts at least 30 million further positions, and 45 per line, or as few as 4 if far more positions are legal.
+Such a design also converts, however slowly it grows, at a depth of one position per 8 lines and at least 4 million. The puzzle is reconsidered from 2^17 positions on.
+If the tables take more than a few seconds, the search first looks for the goal, for up to about 1% of its whole time. After a reversion, it is reconsidered once a depth is four times as large again.

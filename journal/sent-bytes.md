@@ -113,3 +113,10 @@ The sealed lookahead was left as it is. On 499 machines, a search without it too
 [The second run](figures-after-0.5.0-cluster.md) had these changes together with the balancer's and the log's, so their shares are not isolated. In one member's profile of `stairwell-piece`,
 the search for matches took 11% of the compute thread, and writing and reading gaps 13%. By that profile, the matches only about repay their time. Huffman coding within the used columns
 has a tenth more bytes and no such search, and is the next thing to try.
+
+## The rules of pruning
+
+Only products cross the network, compressed. A band with many remote targets **prunes** its products: they omit each position that a **commuting** move has reached,
+which is an inner move that enables no crossing. The target finds the successor by the same inner move. Repeated panels for another owner are merged.
+A cluster on loopback does none of this. Among tiles with one empty cell, a position has at most one **exclusive** move
+across the cut, and omits it if it arrived by it.
