@@ -91,3 +91,9 @@ and unpacks with `pdep`. Seconds in the sort with AVX2, side by side on Zen 5:
 | both | 0.45 | 1.15 | 0.39 |
 
 Splitting further cuts the network's time by up to a third, and the extra partition passes take it all back.
+
+## Shortcuts of the depth step
+
+A sort drops the bits in which its keys do not differ, so wide keys are sorted as single words, and many parts as 32-bit values.
+If too many bits differ, it first replaces all but the lowest by their rank.
+If the puzzle is bipartite and depth 0 is one position, parity saves two of the five subtractions.
