@@ -69,3 +69,8 @@ Refusing the mistyped directory was rejected on reading the docs: a replacement 
   later can go unnoticed. So does `neroli node` of 0.3.0 or 0.4.0 after their `up`.
 - A shell has no process handle. Over ssh, an ID would have to be reused between two consecutive built-in commands.
 - Any command that runs as PID 1 now exits on SIGTERM and SIGINT, which the kernel otherwise ignores for it.
+
+## Where `up` looks for a second store
+
+It looks in the unit's directory, and follows the
+link `node-I.other`, which `neroli node` creates when it changes `data_dir` or cannot write it.
