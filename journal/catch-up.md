@@ -87,3 +87,7 @@ Seconds until the started nodes are healthy: 5 processes, three alternating runs
 | default | 68 ms, 85 ms | 69 ms, 82 ms |
 | 3 | 104 ms, 142 ms | 121 ms, 166 ms |
 | 8 | 196 ms, 340 ms | 244 ms, 435 ms |
+
+## The replica query
+
+The coordinator serves all waiting nodes with one replica query of two gathers. In the first, the nodes sync the new boot records. In the second they report their root digests. Before a write, a note admits the old and the new content, and before the acknowledgement only the new one.

@@ -75,3 +75,11 @@ Ignoring invitations until the check ends was rejected: a driver would wait for 
   support it is as editable as the solution, and a new cluster has no key of the old one. A fix needs a search after the import,
   with the solution shown as `best_known_solution` until then. Nothing would start that search, and 0.4.1 documents that a restore keeps the
   solution, so it stays. An imported result's optimum and an imported `lower_bound` are trusted alike. `RecordValidationTest` covers what is checked.
+
+## The protocol in full
+
+A **tombstone** keeps a job's ID, owner and submission time, and has generation 1 if the job was quarantined. It stays forever, because an old disk of any age can return. A replica stores it in one transaction with a tombstone for the solution record. Before it acknowledges that, and at every load, it empties the store's log and zeroes the unallocated space of the pages, which SQLite's `secure_delete` misses.
+
+After the commit, the node sends the tombstones to every node and worker. Each confirms once it has no position file of the jobs, and ignores their drivers from then on. An unlisted worker asks to join only once a ready node has no tombstone for its files. A request without IDs confirms the nodes that have the same tombstones as a ready majority; a repeated `delete --tag` needs it, because the tags are gone. A node with a `*.corrupt` file does not confirm.
+
+The **holder record**, of state 0, has a range of submission times for each removed node and each worker's data directory, which has a random ID in its file `directory-id`. The coordinator adds a job when it grants the worker to it, and narrows the range once the worker lists no such file. A deletion names each absent machine whose range has one of its jobs.

@@ -148,3 +148,13 @@ A batch is spread, in blocks of up to 16 consecutive jobs, over the accepting no
 ## Lost claims
 
 Lost ballots are repeated with an exponential backoff, first by the submission whose time is claimed. A submission that loses waits up to 1 s for the winner's record, and otherwise takes its time.
+
+## Sizes of offers and pages
+
+A batch has up to 2,048 jobs or 1 MiB. A node declines an offer while 1/16 of its `--memory` waits to be written. After an offer without a majority, records of over 4 KiB wait for an offer of versions alone. A start or a timeout reduces the offers to 64 KiB until they are quick; a larger record gets time for 0.5 Mbit/s.
+
+A node remembers in memory which ones it has committed. A read by ID gets such a result without a round, unless the node has since received a higher record, or is unready beside a ready majority.
+
+Each node selects a page's keys from its index in memory, and the records of their union are read and selected again. A page of a list by state can be short while the nodes disagree. An export is ordered by ID.
+
+The first page of a [list by a result](../docs/guarantees.md#limits) fixes the set of matching jobs that are not complete. Every page sorts these as if they had no result, and omits later jobs until they are complete. Nodes keep recent sets in 1/32 of `--memory`.

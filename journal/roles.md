@@ -60,3 +60,7 @@ Median time of `GET /v1/jobs/ID` for a committed result, from Python, with three
 | Designer, own job | 417, 423, 515 µs | 2.1 ms, with the read |
 | Designer, foreign job | 562, 654, 591 µs | |
 | Designer, unknown ID | 631, 616, 587 µs | |
+
+## The record of a revocation
+
+`revoke-token` commits a record whose ID is a hash of the token, in the form of a claim record, so no list or export has it. A node that finds a revocation in its `client_tokens` also writes that record. Before
