@@ -55,3 +55,17 @@ The differences are within the noise. A submission without a key takes no claim.
 | jobs/s of 16 clients | 337, 391, 392 | 344, 393, 338 |
 | jobs/s in batches of 1,000 | 1,170, 1,141, 1,293 | 1,233, 985, 1,390 |
 | import of 8,000 results, s | 0.98, 1.08, 0.92 | 1.29, 1.19, 0.82 |
+
+## The protocol in full
+
+If the request has `wait`, or above 32 nodes, the submitted record waits up to 25 ms for the result (250 ms with both), so that a small job needs one write.
+With up to 32 nodes, only the submission whose record is chosen may share that write. Any other driver commits the submitted record first, and gives its result the next generation.
+
+The node gets a majority's promises, reads the job if one of those nodes stores any record of it, and writes a **claim record** that holds the proposed record.
+That write's confirmation round also confirms the promises; only nodes that store the record do. The claim record has the job's ID,
+and the ballot's term as its generation. No client sees it, and the job record replaces it.
+
+A request that loses waits 1 s for that record, and then writes it as the next driver. The coordinator finishes a claim that is 10 s old, or older while many bytes are claimed.
+An imported result of a failed or cancelled job is claimed by its digest, under a hash of the job's ID.
+
+Promises are only in memory. So each term is first committed in the **term record**, the claim record of ID 0, and after a catch-up a node refuses all terms up to it. A node reuses the term of any ballot that it has seen.

@@ -158,3 +158,14 @@ A node remembers in memory which ones it has committed. A read by ID gets such a
 Each node selects a page's keys from its index in memory, and the records of their union are read and selected again. A page of a list by state can be short while the nodes disagree. An export is ordered by ID.
 
 The first page of a [list by a result](../docs/guarantees.md#limits) fixes the set of matching jobs that are not complete. Every page sorts these as if they had no result, and omits later jobs until they are complete. Nodes keep recent sets in 1/32 of `--memory`.
+
+## The checks before a change of driver
+
+| trigger | who writes the record | check before the write |
+| --- | --- | --- |
+| A member of an attempt finds its driver silent. | The successor | It reads the job from a majority, and the driver misses its ping for 150 ms. |
+| A driver's links to three different members fail while the search makes no progress, a [link check](../docs/recovery.md#exclusion) finds it cut off, its [disk is faulty](../docs/recovery.md#faulty-nodes), or [another node is fitter](../docs/recovery.md#who-drives). | The successor | It reads the job from a majority. |
+| Above 32 nodes, a driver that hears the coordinator has not stored a job's outcome 10 s after the search. | The successor | It reads the job from a majority. |
+| A driver is dead, restarted or unable to store records, by the heartbeats. | The coordinator or, once that has been unready for 1 s, the first ready node | The driver misses a ping for 500 ms. |
+
+The successor is a ready node that the attempt's ID selects, so all members ask the same one. A working driver chooses among the fittest nodes. It names itself, inherits the job's share and leaves a failed driver out of its first attempt. It needs no coordinator.
