@@ -59,3 +59,9 @@ a node with slow links (`stragglers-and-recovery.md`).
 
 A frame without a timely acknowledgement is hedged. In long rounds, the markers
 of all but the last members await the next frame in the other direction instead, for up to `max_acknowledgement_delay`.
+
+## The rule in full
+
+A frame that is not acknowledged within `min_hedge_timeout` plus twice its link's mean delay is **hedged**: sent again
+through a third node, as are the link's later frames until that acknowledgement arrives. In long rounds, most frames on links in use are
+acknowledged only by the next frame in the other direction, and hedged after twice `max_acknowledgement_delay`.

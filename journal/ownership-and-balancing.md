@@ -270,3 +270,7 @@ On real machines, unequal speeds raise the imbalance on purpose.
 | offers | Fast-growing segments go first, and those at the ends of a range. A member with more than `max_ranges_per_member` ranges merges its lightest ones into their predecessors. |
 | target | It is proportional to the member's thread count and speed, and the speed counts up to `max_speed_percent` of the median. It is at most what lets its runs double within its memory and a quarter of its disk. |
 | speed | A moving average, reduced by its mean deviation. Two consecutive rounds that are 3 times slower replace it, so such a node loses its work within five depths. It regains it over dozens. |
+
+## Changes of the width
+
+The driver measures the ratio of a round's search time to its overhead, and narrows for it only while storage is ample. A frontier that at least doubles is extrapolated by two depths. A search takes the width of its expected peak before it converts to matrices.

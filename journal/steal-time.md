@@ -27,3 +27,14 @@ long rounds loses their processors. No machine is left out of a cluster of fewer
 - Sorting the remaining machines by speed, so that a narrow search gets the best. Slots follow the grid of open links, and each exception needs about 15 new connections.
 - Another driver, if that machine is paused or busy. Its choice of matrices stops the search once for 0.2 to 0.6 s.
 - Opening the links of the nodes that fill the holes in advance. One recorded handover with such a node had no round beyond 0.6 s.
+
+## The thresholds
+
+Invited machines with far more steal time than the median, up to an eighth of them, stay out until that ends or the search spills.
+
+| evidence | the member leaves |
+| --- | --- |
+| Its steal time is at least 8% and three times the median. | With others like it, once it has recently delayed the rounds by 1.5 of them, or more among few members |
+| Its links or threads are 4 times slower than the median, or its tasks get under 2/5 of the median's processor time. | After about `straggler_timeout`, or a few tasks of a step that it would make three times as long; both grow with the width beyond 100. Within a step, or among up to 40 members, it needs a handover. |
+
+Once a search has spilled, only slow links and threads over several rounds are evidence, because its tasks also wait for disks.
