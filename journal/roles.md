@@ -63,4 +63,4 @@ Median time of `GET /v1/jobs/ID` for a committed result, from Python, with three
 
 ## The record of a revocation
 
-`revoke-token` commits a record whose ID is a hash of the token, in the form of a claim record, so no list or export has it. A node that finds a revocation in its `client_tokens` also writes that record. Before
+`revoke-token` commits a record whose ID is a hash of the token, in the form of a claim record, so no list or export has it. A node that finds a revocation in its `client_tokens` also writes that record.
