@@ -72,5 +72,5 @@ Refusing the mistyped directory was rejected on reading the docs: a replacement 
 
 ## Where `up` looks for a second store
 
-It looks in the unit's directory, and follows the
+`cluster up` looks in the systemd unit's directory, and follows the
 link `node-I.other`, which `neroli node` creates when it changes `data_dir` or cannot write it.
