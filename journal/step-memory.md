@@ -70,3 +70,25 @@ With the halved tables and bands, `large-9-4-piece` on 4 threads takes 5.1 bytes
 `bench/run`, which ended before its first snapshot. On 32 threads, both large designs took 8.1 to 8.2 before the tables were halved, and were not measured again.
 Scratch memory, arenas and running tasks are 2.5 to 3.5 of those bytes. A snapshot can still add up to 3.7 while it waits for the disk, and
 a member with ample memory keeps 2.7 more.
+
+## The memory plan
+
+A node sets aside 24 MiB of `--memory` for the process, and the buffers that let every search advance
+(`src/engine/resources/memory_plan.cc`):
+
+| buffer | share of the memory beyond 40 MiB, at most |
+| --- | --- |
+| Scratch memory of the depth steps | 1/4, and 4 MiB more per thread. A node starts at most one thread per 20 MiB. |
+| Input and output of the running tasks | 1/6 |
+| Frames, and data that waits for credit or for the disk | 3/16 |
+| The solution trace | 1/16, and 64 MiB. Depths that it computes again can take up to half of the memory for runs. |
+
+One `MemoryAccountant` grants the rest by reservation:
+
+| use | when memory is short |
+| --- | --- |
+| Runs, and the tables of representations | They spill or are evicted, also for each other. A member first [frees the input](../docs/recovery.md#the-log) that its tasks have read. Only the runs of small searches take the **headroom**: 1/8 of the memory, from 8 to 256 MiB. |
+| Tables of matrices and lane labels | Those of searches that wait, or have left the node, are evicted and later built again. Beyond 1/2 of the accountant's memory, `auto` does not convert, and a search that has or forces such tables waits for a [share](../docs/sharing.md). |
+| Requests, replies and send queues | They can use the headroom. Beyond it, a request waits or gets 503, and a connection with a long queue closes. Stalled peers share half of the headroom. |
+| Queued jobs | They reserve at most 1/4 of the accountant's memory. Beyond the [queue's limit](../docs/http-api.md#limits), a submission gets 429. |
+| Started searches, with the measured tables of their puzzles | Beyond 1/6, a node runs only four, and those that [pass the queue](../docs/sharing.md#admission). If large puzzles take them beyond 1/2, it runs only one, and one per class of small jobs. |
