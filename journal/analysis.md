@@ -114,6 +114,8 @@ plus distance is at most the optimum plus 2K, so one partial search from the sta
 Inserting sorted rows made a whole table of 5.3 million rows only a little faster (30 CPU seconds instead of 37), and hardly smaller. Writing
 the pages without a copy ended the known issue of the memory.
 
+The limit of 1 GiB counts 32 bytes plus the name and the board per row, and 64 KiB more for a row of over 8 KiB.
+
 ## The tests of a removal
 
 | test | decides |
