@@ -66,6 +66,6 @@ A model that had written none of this tried 14 other boxes. Move counts, trays, 
 
 Not fixed:
 
-- Daisy needs 28 moves, but its best card had 11 after 35 CPU seconds: the full tray's component exceeds the limit of a card.
+- The hardest cards of a box are missing if they exceed the [limit of a card](bugs/box-beyond-card-limit.md).
 - With 200 distinct pieces on 32×32 cells, an attempt had not ended after 12 s. The node peaked at 132 of 256 MiB, and stopped in 0.04 s.
 - A node with 128 MiB refuses every attempt, and one with 256 MiB runs one at a time, because each reserves 64 MiB.

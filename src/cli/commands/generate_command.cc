@@ -171,12 +171,26 @@ ExitStatus print_variants(const Options& options, const GeneratorOptions& settin
                           "lower --count, or use --pieces for a graded pack");
 }
 
+bool exceeds_card_limits(const Puzzle& design) {
+  LocalSearch search(create_position_space(design), create_card_limits(kMaxCardPositions, {}));
+  while (search.complete_next_depth()) {
+  }
+  return search.get_state() != LocalSearchState::kComplete;
+}
+
 ExitStatus print_tray_cards(const Options& options, const GeneratorOptions& settings) {
   const ParsedPuzzle design =
       read_single_puzzle(options.generate.pieces_path, options.read_options);
   const GeneratedPack pack = run_generator(options, settings, options.generate.duration,
                                            std::bind_front(generate_tray_cards, design.puzzle));
   print_definitions(design, pack.cards, "card");
+  // After a timeout, that search would only add to the delay.
+  if (pack.cards.size() == settings.puzzle_count && exceeds_card_limits(design.puzzle)) {
+    print_warning(
+        fmt::format("the design exceeds a card's {} positions or {} MiB, so its cards with "
+                    "most of the pieces, which are the hardest, can be missing",
+                    kMaxCardPositions, kMaxAttemptBytes >> 20));
+  }
   check_max_moves(pack.cards, settings);
   return check_card_count(pack, settings, "cards",
                           "ask for fewer cards or moves, or give the design more kinds of pieces");

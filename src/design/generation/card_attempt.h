@@ -13,7 +13,7 @@ namespace neroli {
 
 inline constexpr int kMinLotSize = 4;
 inline constexpr int kMaxLotSize = 9;
-inline constexpr std::uint64_t kMaxCardPositions = 2'000'000;
+inline constexpr std::uint64_t kMaxCardPositions = 8'000'000;
 inline constexpr std::uint64_t kMaxTrayWorkCount = 60'000'000;
 inline constexpr std::uint64_t kMaxAttemptBytes = std::uint64_t{64} << 20;
 

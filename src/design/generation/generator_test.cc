@@ -119,6 +119,16 @@ TEST(TrayAttemptTest, NoPieceStartsBehindAGateThatItCannotPass) {
   }
 }
 
+TEST(TrayAttemptTest, FindsACardOfMillionsOfPositions) {
+  const ParsedPuzzle design = resolve_puzzle({.metric = Metric::kStep,
+                                              .start = "Tabcd..\n.......\n.......",
+                                              .goals = {".......\n.......\n......T"},
+                                              .distinct = true});
+  const Cards cards = run_attempt(TrayAttempt{.design = design.puzzle, .max_work_count = 1}, {});
+  ASSERT_EQ(cards.size(), 1U);
+  EXPECT_EQ(list_pieces(cards[0].puzzle).size(), 5U);
+}
+
 TEST(TrayAttemptTest, CardsOfRandomDesignsHaveTheirRulesAndTheStatedMoveCount) {
   std::size_t card_count = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

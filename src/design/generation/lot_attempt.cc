@@ -15,6 +15,7 @@ namespace {
 
 // journal/generation.md has the measurements of these limits.
 constexpr std::uint64_t kMaxCandidatePositions = 10'000;
+constexpr std::uint64_t kMaxLotPositions = 2'000'000;
 // After this work, an attempt accepts min_moves instead of its target.
 constexpr std::uint64_t kTargetWorkCount = 20'000'000;
 constexpr std::uint64_t kMaxLotWorkCount = 4 * kTargetWorkCount;
@@ -102,7 +103,7 @@ Cards run_attempt(const LotAttempt& attempt, const std::stop_token& stop_token) 
       best = optimizer.select_start(attempt.target_moves).value();
     }
   }
-  const LocalSearchLimits limits = create_card_limits(kMaxCardPositions, stop_token);
+  const LocalSearchLimits limits = create_card_limits(kMaxLotPositions, stop_token);
   if (best.optimal_moves < attempt.min_moves ||
       !minimize_lot(best, attempt.rules.min_wall_count, limits)) {
     return {};
