@@ -89,8 +89,10 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
   const bool has_timed_out = has_majority_failed && failed_count + absent_count == node_count &&
                              is_repeated && situation.storage_wait_time >= kAbsentNodeTimeout;
   // Each retry can advance by a depth, so the waits end once they have cost as much as a new start.
+  // A replay of much of the search holds its widest steps beside the open one, unlike a new start.
   const bool is_new_start_cheaper =
-      has_majority_failed && situation.total_retry_delay > situation.search_time;
+      has_majority_failed && (situation.total_retry_delay > situation.search_time ||
+                              situation.replayed_share >= kMinWideReplayShare);
   if (situation.is_disturbed && situation.new_start_count < kMaxNewStartCount && !unreadable_id &&
       (have_all_failed || has_timed_out || is_new_start_cheaper))
     return {RecoveryAction::kStartAgain, cause};
@@ -102,6 +104,21 @@ RecoveryDecision decide_without_storage(const RecoverySituation& situation) {
   }
   return {RecoveryAction::kWaitForStorage, fmt::format("{}; waiting for {} or other nodes", cause,
                                                        unreadable_id ? "that disk" : "disk space")};
+}
+
+// Decides as if each reachable node had filled its disk in turn.
+RecoveryDecision decide_without_room(RecoverySituation situation) {
+  const auto is_repeated = [](const NodeCondition& node) {
+    return node.storage_fault && node.storage_fault->is_repeated;
+  };
+  const StorageFault fault{.detail = "no room for the positions of the nodes with full disks",
+                           .is_repeated = std::ranges::any_of(situation.nodes, is_repeated)};
+  for (NodeCondition& node : situation.nodes) {
+    if (!node.is_reachable) continue;
+    node.storage_fault = node.storage_fault.value_or(fault);
+    node.storage_fault->is_repeated = fault.is_repeated;
+  }
+  return decide_without_storage(situation);
 }
 
 // Precondition: the driver is too small, and has no successor.
@@ -140,6 +157,10 @@ RecoveryDecision decide_without_memory(const RecoverySituation& situation) {
 }  // namespace
 
 RecoveryDecision decide_recovery(const RecoverySituation& situation) {
+  if (situation.lacks_room && !situation.nodes.at(situation.driver_id).is_stopping) {
+    RecoveryDecision decision = decide_without_room(situation);
+    if (decision.action != RecoveryAction::kFail) return decision;
+  }
   if (std::vector<NodeId> node_ids = list_successors(situation); !node_ids.empty())
     return {.action = RecoveryAction::kHandOver, .successor_ids = std::move(node_ids)};
   const NodeCondition& driver = situation.nodes[situation.driver_id];

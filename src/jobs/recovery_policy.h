@@ -10,6 +10,9 @@
 
 namespace neroli {
 
+// A replay of this share of the work so far takes at least half as long as a new start.
+inline constexpr double kMinWideReplayShare = 1.0 / 3;
+
 // Why a node cannot store its part of a search.
 struct StorageFault {
   std::string detail;
@@ -41,6 +44,9 @@ struct RecoverySituation {
   Duration storage_wait_time{};
   // Other machines, such as workers, can take all ranges of a driver whose disk is full.
   bool can_driver_idle = false;
+  // By an estimate, the other machines cannot hold the runs of those whose disks are full.
+  bool lacks_room = false;
+  double replayed_share = 0;  // Of the work so far, if the last attempt has ended in its replay.
   // A replay or the absence of a machine can have filled the disks.
   bool is_disturbed = false;
   std::uint64_t new_start_count = 0;  // Of earlier decisions for kStartAgain.
@@ -70,6 +76,7 @@ struct RecoveryDecision {
 // Decides how a job continues on its driver. The fittest node drives. Fitness is, in this order:
 // being able to run the job, having min_capacity_bytes, not stopping, and not leaving. If that node
 // is unable, the job waits for a repair or an absent node, and fails once neither can be expected.
+// No node takes the ranges of a full one unless it has the room, or the job would otherwise fail.
 // Full disks fail only a search that is undisturbed, or that has had three new starts. A job also
 // fails if its attempts keep ending in a mismatch. Performs no I/O and reads no clock.
 RecoveryDecision decide_recovery(const RecoverySituation& situation);

@@ -67,6 +67,27 @@ TEST_F(RecoveryPolicyTest, DisturbedSearchWaitsForDiskSpaceAsLongAsItHasRun) {
   EXPECT_EQ(get_action(), kStartAgain);
 }
 
+TEST_F(RecoveryPolicyTest, NodesWithoutRoomTakeTheRangesOfAFullOneOnlyBeforeTheJobFails) {
+  situation.lacks_room = true;
+  fail_disk(1);
+  EXPECT_EQ(get_action(), kWaitForStorage);
+  fail_disk(1);
+  EXPECT_EQ(get_action(), kRun);
+  situation.is_disturbed = true;
+  EXPECT_EQ(get_action(), kStartAgain);
+}
+
+TEST_F(RecoveryPolicyTest, SearchStartsAgainAtOnceIfOnlyAWideReplayLacksRoom) {
+  situation.lacks_room = situation.is_disturbed = true;
+  situation.search_time = 1h;
+  crash_node(2);
+  fail_disk(1);
+  situation.replayed_share = 0.1;
+  EXPECT_EQ(get_action(), kWaitForStorage);
+  situation.replayed_share = 0.5;
+  EXPECT_EQ(get_action(), kStartAgain);
+}
+
 TEST_F(RecoveryPolicyTest, DriverWithAFullDiskRunsIdleOnlyWithoutASuccessor) {
   situation.can_driver_idle = true;
   fail_disk(0);

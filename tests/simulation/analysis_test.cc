@@ -138,6 +138,24 @@ TEST(AnalysisTest, MaxSecondsReplacesTheDefaultLimitOfARemoval) {
   EXPECT_EQ(job.wait_for_end(0).outcome.value().analysis, get_expected_analysis());
 }
 
+TEST(AnalysisTest, UndisturbedRemovalThatFillsAllDisksDoesNotStartAgain) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.max_local_removal_positions = 0;
+  scenario.tuning.run_memory_bytes = 1;
+  LargeJob job(scenario, get_analyzed_puzzle());
+  auto earlier_counts = get_probe_counts();
+  const auto count_probes = [&](const std::string& name) {
+    return get_probe_counts()[name] - earlier_counts[name];
+  };
+  job.submit_job(0, {.analyze = true});
+  Simulator& simulator = job.cluster.simulator;
+  ASSERT_TRUE(simulator.run_until([&] { return count_probes("engine.decide_removal") > 0; }, 1h));
+  simulator.run_for(5s);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) simulator.get_disk(node_id).set_capacity(0);
+  EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("nodes cannot store"));
+  EXPECT_EQ(count_probes("engine.start_again_with_empty_disks"), 0);
+}
+
 // Node 0 has decided one removal, and all nodes search for the second.
 class RunningRemovalTest : public testing::Test {
  protected:

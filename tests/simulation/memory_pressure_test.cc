@@ -47,12 +47,21 @@ TEST(SnapshotEvictionTest, MembersFreeTheirInputInsteadOfSpilling) {
 }
 
 TEST(SnapshotEvictionTest, WipeRepeatsOnlyTheWorkSinceASavedSnapshot) {
-  RunningJob job(create_scenario(kTightMemoryBytes), kEarlyDepth);
-  ASSERT_TRUE(wait_for_probe(job, "engine.evict_kept_snapshot"));
-  wipe_node(job, 2);
-  // The search is at its widest depth, so a new start would repeat about half of the positions.
-  EXPECT_LT(job.verify_result(0).positions_expanded, get_position_count() * 5 / 4);
-  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  // In some seeds, no member comes close enough to its limit.
+  int wipe_count = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Scenario scenario = create_scenario(kTightMemoryBytes);
+    scenario.options.seed = seed;
+    RunningJob job(scenario, kEarlyDepth);
+    if (!wait_for_probe(job, "engine.evict_kept_snapshot")) continue;
+    ++wipe_count;
+    wipe_node(job, 2);
+    // The search is at its widest depth, so a new start would repeat about half of the positions.
+    EXPECT_LT(job.verify_result(0).positions_expanded, get_position_count() * 5 / 4);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  }
+  EXPECT_GT(wipe_count, 0);
 }
 
 // The parameters are run_memory_bytes and conversion_depth.

@@ -1,12 +1,8 @@
 // Faults in searches that barely fit their disks. Durations are simulated time.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include <algorithm>
 #include <optional>
-#include <string>
-#include <vector>
 
 #include "tests/simulation/large_job.h"
 
@@ -99,6 +95,50 @@ TEST_P(ShortDiskTest, WorkersRunTheSearchOfNodesWhoseDisksAreFull) {
   }
 }
 
+TEST_P(ShortDiskTest, WorkerStartsTheSearchOfNodesThatAreFullBeforeItSpreads) {
+  for (const std::size_t node_count : {1, 3, 5}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_scenario(node_count + 2, 1);
+    scenario.options.worker_count = 2;
+    scenario.tuning.positions_per_thread = 100;
+    LargeJob job(scenario, get_large_job_puzzle());
+    for (NodeId node_id = 0; node_id < node_count; ++node_id)
+      job.cluster.simulator.get_disk(node_id).set_capacity(0);
+    job.submit_job(0);
+    const Job ended = job.wait_for_end(0);
+    ASSERT_EQ(ended.error, "");
+    EXPECT_EQ(ended.outcome.value().result, get_large_job_puzzle().result);
+  }
+}
+
+TEST_P(ShortDiskTest, NodeWhoseDiskFillsAtOnceReturnsWithFewerRanges) {
+  RunningJob job(create_scenario(3, 3000), 45);
+  speed_up_disks(job);
+  Disk& disk = job.simulator.get_disk(1);
+  disk.set_capacity(0);
+  ASSERT_TRUE(
+      job.simulator.run_until([&] { return job.count_probes("engine.disk_failure") > 0; }, 5min));
+  disk.set_capacity(disk.get_used_bytes() + 20'000);
+  const auto has_node_count = [](std::size_t node_count) {
+    return [=](const Job& shown) {
+      return shown.has_ended() || (shown.progress && shown.progress->node_count == node_count);
+    };
+  };
+  job.wait_for_job(0, has_node_count(2));
+  EXPECT_FALSE(job.wait_for_job(0, has_node_count(3)).has_ended());
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+TEST_P(ShortDiskTest, FullNodeKeepsItsRangesIfTheOthersHaveNoRoom) {
+  RunningJob job(create_scenario(5, 1), 45);
+  limit_node_disks(job, 0);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.wait_for_capacity") > 0; }, 5min));
+  EXPECT_EQ(job.count_probes("engine.disk_failure"), 1);
+  limit_node_disks(job, Disk::kUnlimitedCapacity);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
 TEST_P(ShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
   RunningJob job(create_scenario(3, 1), 1);
   speed_up_disks(job);
@@ -171,33 +211,24 @@ INSTANTIATE_TEST_SUITE_P(Representations, ShortDiskTest, ::testing::Values(std::
 using SlowShortDiskTest = ShortDiskTest;
 
 TEST_P(SlowShortDiskTest, PauseOfTwoNodesDoesNotFailTheJob) {
-  // About one seed in eight fails the job.
-  std::string error;
-  for (std::uint64_t seed = 1; seed <= 80 && error.empty(); ++seed) {
+  // The runs of queued writes would fail about one seed in eight.
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     RunningJob job(create_scenario(5, 24'000, seed), 1);
     limit_node_disks(job, 2000);
     pause_two_nodes(job, /*depth=*/35);
-    error = job.wait_for_end(0).error;
-    if (error.empty()) job.verify_result(0);
+    ASSERT_EQ(job.wait_for_end(0).error, "") << "seed=" << seed;
+    job.verify_result(0);
   }
-  EXPECT_THAT(error, ::testing::HasSubstr("nodes cannot store"));
-  // Expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "error");
 }
 
 TEST_P(SlowShortDiskTest, LossAfterAShortageRepeatsLittleWork) {
-  std::vector<double> ratios;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     RunningJob job(create_scenario(3, 1, seed), 1);
     ASSERT_NO_FATAL_FAILURE(crash_node_after_shortage(job));
-    ratios.push_back(static_cast<double>(job.verify_result(0).positions_expanded) /
-                     static_cast<double>(get_large_job_puzzle().result.reachable_positions));
+    EXPECT_LT(job.verify_result(0).positions_expanded,
+              get_large_job_puzzle().result.reachable_positions * 13 / 10)
+        << "seed=" << seed;
   }
-  const double max_ratio = std::ranges::max(ratios);
-  EXPECT_LT(std::ranges::min(ratios), 1.3);
-  EXPECT_LT(max_ratio, 1.75);
-  // Expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_ratio, 1.3), "max_ratio");
 }
 
 INSTANTIATE_TEST_SUITE_P(Matrices, SlowShortDiskTest, ::testing::Values(20));

@@ -1,6 +1,5 @@
 // Searches whose runs exceed the memory many times, and members whose disks are short or hang.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <optional>
@@ -56,7 +55,7 @@ TEST_P(SpillTest, MemberWithASmallDiskGetsALowerTargetAndStaysInTheSearch) {
   Scenario scenario = create_spilling_scenario();
   scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
   RunningJob job(scenario, kNarrowDepth);
-  job.simulator.get_disk(1).set_capacity(50'000);
+  job.simulator.get_disk(1).set_capacity(30'000);
   EXPECT_EQ(job.verify_result(0).recoveries, 0);
   EXPECT_GT(job.count_probes("engine.limit_share_by_storage"), 0);
   EXPECT_EQ(job.count_probes("engine.disk_failure"), 0);
@@ -64,19 +63,15 @@ TEST_P(SpillTest, MemberWithASmallDiskGetsALowerTargetAndStaysInTheSearch) {
 
 TEST_P(SpillTest, MemberWithATinyDiskStaysInTheSearch) {
   constexpr std::uint64_t kMaxSeed = 40;
-  std::uint64_t failure_count = 0;
-  for (std::uint64_t seed = 1; seed <= kMaxSeed && failure_count == 0; ++seed) {
+  for (std::uint64_t seed = 1; seed <= kMaxSeed; ++seed) {
     Scenario scenario = create_spilling_scenario();
     scenario.options.seed = seed;
     scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
     RunningJob job(scenario, kNarrowDepth);
     job.simulator.get_disk(1).set_capacity(20'000);
-    const std::uint64_t recovery_count = job.verify_result(0).recoveries;
-    failure_count = job.count_probes("engine.disk_failure");
-    EXPECT_LE(recovery_count, failure_count) << "seed=" << seed;
+    EXPECT_EQ(job.verify_result(0).recoveries, 0) << "seed=" << seed;
+    EXPECT_EQ(job.count_probes("engine.disk_failure"), 0) << "seed=" << seed;
   }
-  // Expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Representations, SpillTest,

@@ -18,6 +18,15 @@ constexpr std::uint64_t kMaxExcessPercent = 120;
 
 }  // namespace
 
+// Every member receives every report.
+void report_storage(std::uint32_t slot, std::uint64_t storage_bytes, std::uint64_t run_bytes,
+                    wire::RoundSummary& report) {
+  constexpr std::uint64_t kAmpleStorageFactor = 64;
+  if (storage_bytes / kAmpleStorageFactor > run_bytes) return;
+  report.add_storage_bytes(slot);
+  report.add_storage_bytes(storage_bytes);
+}
+
 void limit_shares_by_storage(const wire::RoundSummary& summary, std::span<std::uint32_t> shares) {
   if (summary.storage_bytes().empty()) return;
   std::vector<std::uint64_t> storage_bytes(shares.size(), UINT64_MAX);

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/balance/storage_limits.h"
 #include "engine/protocol/search_history.h"
 #include "puzzle/canonical_form.h"
 
@@ -109,6 +110,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
   invite.set_discards_search(discards_search_);
+  invite.set_begins_search(analysis_ && !std::exchange(has_invited_, true));
   invite.set_excludes_unreadable_disks(std::exchange(excludes_unreadable_disks_, false));
   attempt_->omits_outputs = state_.suspension() == wire::SUSPENSION_COMPLETE;
   invite.set_omits_outputs(attempt_->omits_outputs);
@@ -169,6 +171,7 @@ wire::RoundSummary JobDriver::take_directives() {
   share_.add_directives(state_, environment_.clock->get_time(), directives);
   directives.set_round_cost_percent(round_cost_meter_.get_percent());
   if (attempt_->is_driver_idle) directives.set_is_driver_idle(true);
+  report_idle_storage(directives);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
     if (optimal_solutions_) *directives.mutable_optimal_solutions() = *optimal_solutions_;
@@ -179,6 +182,8 @@ wire::RoundSummary JobDriver::take_directives() {
 void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                              Duration elapsed) {
   if (!attempt_->is_replaying) width_ = std::max(summary.busy_microseconds_size(), 1);
+  attempt_->run_bytes_per_member =
+      summary.run_bytes() / std::max(summary.busy_microseconds_size(), 1);
   if (std::cmp_greater(width_, state.width())) {
     attempt_->narrowing_end_round = state.round() + 2;
     attempt_->narrowing_end_time = environment_.clock->get_time() + tuning_.silence_timeout;
@@ -203,6 +208,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   is_waiting_for_tables_ = false;
   if (std::exchange(attempt_->is_replaying, false)) {
     attempt_->return_monitor = nullptr;
+    replayed_share_ = 0;
     attempt_->leave_time.reset();
     attempt_->may_need_draining_nodes = true;
     release_draining_nodes();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -91,9 +92,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     TimePoint narrowing_end_time = TimePoint::min();
     bool omits_outputs = false;
     bool is_replaying = false;
-    bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
-    bool is_driver_idle = false;           // Its disk is full, and no node can replace it.
-    bool may_need_draining_nodes = false;  // Until all members have ended the replay.
+    bool is_driver_irreplaceable = false;    // It is leaving, but so are all other nodes.
+    std::uint64_t run_bytes_per_member = 0;  // In the last round.
+    bool is_driver_idle = false;             // Its disk is full, and no node can replace it.
+    bool may_need_draining_nodes = false;    // Until all members have ended the replay.
     std::function<void()> continue_on_share;
     std::unique_ptr<Timer> pause_notification_timer;
     std::size_t roster_size = 1;
@@ -164,7 +166,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void update_claim();
   void resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> input);
   void start_return_monitor(const RecoveryPlan& plan, std::shared_ptr<RecoveryInput> input);
-  void start_at_depth_zero(std::uint64_t epoch);
+  // Only an idle driver uses `members`.
+  void start_at_depth_zero(std::uint64_t epoch, std::span<const wire::MemberId> members = {});
   void start_replay(const wire::Join& join);
   void send_join(const wire::SearchCall& call, std::vector<NodeId> node_ids, bool is_retry);
   void record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
@@ -176,6 +179,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void wait_for_share(std::function<void()> action);
   void schedule_pause_notification(Duration delay);
   void update_memory_requirements();
+  void report_idle_storage(wire::RoundSummary& directives) const;
   void invite_first_members();
   void invite_missing_nodes();
   // The nodes whose log entries an attempt can read, and those of them that it may give work.
@@ -230,6 +234,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
+  bool has_invited_ = false;
+  double replayed_share_ = 0;               // Of the last replay, until it has ended.
   bool discards_search_ = false;            // Until the search has started again.
   bool excludes_unreadable_disks_ = false;  // In the next attempt only.
   bool is_waiting_for_tables_ = false;

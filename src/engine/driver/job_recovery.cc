@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/driver/idle_start.h"
 #include "engine/driver/job_driver.h"
 #include "engine/protocol/search_history.h"
 #include "runtime/configuration.h"
@@ -30,6 +31,33 @@ bool has_removal_snapshot(const InviteReplies& replies) {
     return std::ranges::any_of(reply.second.entries(), &wire::SearchState::has_removal,
                                &wire::EntryHeader::state);
   });
+}
+
+// Returns true if the members would fill their disks with the runs of the nodes that have just
+// filled theirs. The runs of a wide replay have rarely reached their peak by then.
+bool lacks_room_for_full_nodes(const RecoveryInput& input, double replayed_share) {
+  const std::uint64_t growth_factor = replayed_share >= kMinWideReplayShare ? 2 : 1;
+  std::uint64_t run_bytes = 0;
+  std::uint64_t spare_bytes = 0;
+  for (const auto& [node_id, reply] : input.replies) {
+    if (reply.storage_failure().is_disk_full()) run_bytes += reply.storage_load().run_bytes();
+    if (!reply.is_leaving()) spare_bytes += reply.storage_load().spare_bytes();
+  }
+  return growth_factor * run_bytes > spare_bytes;
+}
+
+// Returns how long the queued output entries of a slow disk are worth waiting for. One that is
+// missing makes its member repeat all steps since its last saved snapshot.
+Duration choose_output_delay(const RecoveryPlan& plan, const RecoveryInput& input) {
+  const auto has_queued_outputs = [](const auto& reply) {
+    return reply.second.has_queued_outputs();
+  };
+  const double lost_share = plan.join ? plan.replayed_share : 1;
+  if (lost_share < kMinWideReplayShare / 2 ||
+      std::ranges::none_of(input.replies, has_queued_outputs))
+    return {};
+  const std::chrono::microseconds search_time(get_sum(plan.counters, kElapsedMicrosecondCounter));
+  return std::chrono::round<Duration>(search_time * lost_share / 2);
 }
 
 }  // namespace
@@ -95,7 +123,15 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
   const wire::SearchState& state = find_newest_state(input);
   const TimePoint now = environment_.clock->get_time();
   // The node keeps this time, because each retry can change the driver.
-  const StorageFailures& storage = node_.get_counters(request_.job_id)->storage_failures;
+  StorageFailures& storage = node_.get_counters(request_.job_id)->storage_failures;
+  const std::chrono::microseconds search_time(
+      get_sum(state.counters(), kElapsedMicrosecondCounter));
+  // The last retry has ended that shortage.
+  if (storage.wait_search_time > Duration() &&
+      search_time - storage.wait_search_time > kStorageRetryDelay / 2) {
+    storage.retry_count = 0;
+    storage.wait_search_time = {};
+  }
   RecoverySituation situation{
       .nodes = host_.list_node_conditions(),
       .driver_id = environment_.node_id,
@@ -106,8 +142,7 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
       .memory_wait_time = now - memory_wait_start_time_.value_or(now),
       .storage_wait_time = now - storage.first_decline_time.value_or(now),
       .total_retry_delay = storage.retry_count * kStorageRetryDelay,
-      .search_time =
-          std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)),
+      .search_time = search_time,
       .mismatch_count = failure_policy_.get_mismatch_count(),
       .mismatch_detail = failure_policy_.get_mismatch_detail()};
   if (request_.options.representation == RepresentationKind::kAuto)
@@ -116,7 +151,9 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
   for (const auto& [node_id, time] : node_.get_absence_times())
     situation.nodes.at(node_id).absence_time = time;
   const wire::InviteReply& own_reply = input.replies.at(environment_.node_id);
-  if (own_reply.has_storage_failure())
+  situation.lacks_room = lacks_room_for_full_nodes(input, replayed_share_);
+  situation.replayed_share = replayed_share_;
+  if (own_reply.has_storage_failure() || situation.lacks_room)
     situation.new_start_count = get_sum(recover_counters(input, 0), kNewStartCounter);
   situation.can_driver_idle = input.members.size() - input.draining_node_count > 1 &&
                               own_reply.storage_failure().cause() == wire::FAILURE_CAUSE_DISK &&
@@ -139,10 +176,10 @@ RecoverySituation JobDriver::describe_situation(const RecoveryInput& input) {
 void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituation& situation) {
   const TimePoint now = environment_.clock->get_time();
   outage_start_time_.reset();
-  if (situation.nodes[situation.driver_id].storage_fault) {
-    node_.get_counters(request_.job_id)->storage_failures.first_decline_time =
-        now - situation.storage_wait_time;
-  }
+  replayed_share_ = 0;
+  StorageFailures& storage = node_.get_counters(request_.job_id)->storage_failures;
+  if (situation.nodes[situation.driver_id].storage_fault || situation.lacks_room)
+    storage.first_decline_time = now - situation.storage_wait_time;
   if (decision.action == RecoveryAction::kHandOver) {
     host_.hand_over_job(request_.job_id, std::move(decision.successor_ids));
     return schedule_recovery(kDriverChangeDelay);
@@ -166,6 +203,9 @@ void JobDriver::apply_decision(RecoveryDecision decision, const RecoverySituatio
     max_node_capacity_bytes_ = 0;
   } else {
     record_probe("engine.wait_for_capacity");
+    storage.wait_search_time = situation.search_time;
+    // A node with a failure counts the retry when it is invited.
+    if (!storage.last) ++storage.retry_count;
   }
   // A stopping node does not wait for a job that has a waiting_reason.
   waiting_reason_ = std::move(decision.message);
@@ -294,6 +334,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
 
 void JobDriver::resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> input) {
   if (attempt_->omits_outputs && !plan.is_handover) return schedule_recovery({});
+  plan.max_delay = std::max(plan.max_delay, choose_output_delay(plan, *input));
   if (environment_.clock->get_time() - outage_start_time_.value() < plan.max_delay) {
     record_probe("engine.wait_for_holders");
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
@@ -310,7 +351,9 @@ void JobDriver::resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> 
       record_probe("engine.restart_at_depth_zero");
       spdlog::info("job {}: no snapshot saves any time; starting at depth 0", request_.job_id);
     }
-    return start_at_depth_zero(plan.epoch);
+    return start_at_depth_zero(
+        plan.epoch,
+        std::span(input->members).first(input->members.size() - input->draining_node_count));
   }
 
   wire::SearchState& state = *plan.join->mutable_state();
@@ -333,6 +376,7 @@ void JobDriver::resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> 
   width_ = state.width();
   representation_ = static_cast<RepresentationKind>(state.representation_kind());
   attempt_->is_replaying = true;
+  replayed_share_ = plan.replayed_share;
   attempt_->holder_count = state.members_size();
   const wire::ReplayPlan& replay = plan.join->replay();
   attempt_->replay_member_ids = list_member_node_ids(state);
@@ -372,7 +416,7 @@ void JobDriver::start_return_monitor(const RecoveryPlan& plan,
   attempt_->return_monitor->schedule_check();
 }
 
-void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
+void JobDriver::start_at_depth_zero(std::uint64_t epoch, std::span<const wire::MemberId> members) {
   wire::SearchState state = create_initial_state(attempt_->member->get_invite());
   state.set_epoch(epoch);
   state.set_retains_every_depth(retains_every_depth_ || state_.retains_every_depth());
@@ -380,13 +424,19 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   *state.mutable_counters() = state_.counters();
   state.set_peak_memory_bytes(state_.peak_memory_bytes());
   state.set_thread_count(node_.get_resources().memory.thread_count);
+  progress_before_restart_ = get_progress();
+  leaving_ids_.clear();
+  if (attempt_->is_driver_idle) {
+    record_probe("engine.start_with_idle_driver");
+    const wire::Join join = create_idle_start(std::move(state), members);
+    state_ = join.state();
+    return start_replay(join);
+  }
   wire::MemberId& own_id = *state.add_members();
   own_id.set_node_id(environment_.node_id);
   own_id.set_boot_id(environment_.boot_id);
-  progress_before_restart_ = get_progress();
   state_ = std::move(state);
   width_ = 1;
-  leaving_ids_.clear();
   start_monitors();
   attempt_->member->start_search(state_);
 }

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/balance/storage_limits.h"
 #include "engine/driver/job_driver.h"
 #include "runtime/roster.h"
 
@@ -58,6 +59,7 @@ std::vector<NodeId> JobDriver::select_machines() {
 }
 
 void JobDriver::update_demand() {
+  if (attempt_->is_driver_idle) share_.set_driver_idle();
   const std::optional<ShareDemand> demand = share_.update_demand(
       state_,
       is_waiting_for_tables_ ||
@@ -176,16 +178,31 @@ void JobDriver::update_memory_requirements() {
   catalog.set_has_share(share_.get_share() && !share_.is_share_empty());
 }
 
+// A member gets its first ranges before its first report.
+void JobDriver::report_idle_storage(wire::RoundSummary& directives) const {
+  const int member_count = state_.members_size();
+  for (int slot = static_cast<int>(state_.width());
+       slot < member_count + directives.added_members_size(); ++slot) {
+    const wire::MemberId& member =
+        slot < member_count ? state_.members(slot) : directives.added_members(slot - member_count);
+    report_storage(slot, attempt_->selector->get_storage_bytes(member.node_id()),
+                   attempt_->run_bytes_per_member, directives);
+  }
+}
+
 void JobDriver::invite_first_members() {
   update_memory_requirements();
   const auto send_invitation = bind_to_attempt([this] {
     attempt_->continue_on_share = nullptr;
     // A link check can outlast the wait for missing nodes, and another one would repeat it.
     outage_start_time_ = outage_start_time_.value_or(environment_.clock->get_time());
+    std::optional<std::vector<NodeId>> usable_ids;
+    if (share_.get_share() && !share_.is_share_empty()) usable_ids = select_machines();
+    // The share of a narrow search can consist of nodes whose disks are full.
+    if (node_.get_counters(request_.job_id)->storage_failures.last)
+      usable_ids = list_reachable_nodes();
     attempt_->selector->invite_first_members(
-        list_reachable_nodes(),
-        share_.get_share() && !share_.is_share_empty() ? std::optional(select_machines())
-                                                       : std::nullopt,
+        list_reachable_nodes(), usable_ids,
         bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
   });
   if (!share_.get_share() || !list_usable_nodes().empty() || !leaving_ids_.empty())

@@ -183,6 +183,7 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
       invitation.selection.draining_nodes.push_back(get_member_id(node_id));
     if (leaves) return true;
     member_capacity_bytes_ = std::min(member_capacity_bytes_, reply.capacity_bytes());
+    storage_bytes_[node_id] = reply.storage_bytes();
     capacities_[node_id] = {static_cast<double>(reply.capacity_bytes()),
                             static_cast<double>(reply.disk_capacity_bytes())};
     return false;

@@ -67,6 +67,12 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   // Returns the memory and disk of the members so far, as of their invitations.
   [[nodiscard]] StorageSize sum_capacities() const;
 
+  // Returns InviteReply.storage_bytes of a member, or UINT64_MAX if it has had no invitation.
+  [[nodiscard]] std::uint64_t get_storage_bytes(NodeId node_id) const {
+    const auto found = storage_bytes_.find(node_id);
+    return found == storage_bytes_.end() ? UINT64_MAX : found->second;
+  }
+
   // Returns true if invite_missing_members has selected the node, or found it among the members.
   [[nodiscard]] bool has_added_member(NodeId node_id) const {
     return added_node_ids_.contains(node_id);
@@ -103,6 +109,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   std::uint64_t min_capacity_bytes_ = 0;
   std::uint64_t member_capacity_bytes_ = UINT64_MAX;
   std::map<NodeId, StorageSize> capacities_;
+  std::map<NodeId, std::uint64_t> storage_bytes_;
   StealFilter steal_filter_;
   std::size_t logged_omission_count_ = 0;
   bool needs_all_machines_ = false;

@@ -27,6 +27,8 @@ class ShareTracker {
                                            bool exceeds_table_budget, std::uint32_t repaying_count);
   // Forgets the demand and the share. Returns true if there was a demand.
   bool clear_demand();
+  // Makes the next demand prefer the other members to the driver.
+  void set_driver_idle() { is_driver_idle_ = true; }
   void set_share(MachineShare share) { share_ = std::move(share); }
 
   [[nodiscard]] bool has_demand() const { return demand_.has_value(); }

@@ -101,6 +101,10 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
           capacity_bytes - std::min(capacity_bytes, get_sum(summary.disk_used_bytes(), slot)));
     }
   }
+  // A replacement makes workers copy to each other instead of to the nodes.
+  is_copying_ = state.pending_checkpoint_step() != 0 && worker_count_ == 0 &&
+                (gap_count_ > 0 || has_full_log_) &&
+                get_sum(summary.counters(), kCopyingCounter) > 0;
   if (checkpoint_bytes_ == 0 && width > 1) checkpoint_bytes_ = snapshot_bytes_;
   step_count_ += width > 1 ? 1 : 0;
   if (!state.saves_snapshot()) return;
@@ -170,6 +174,7 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   if (!is_checkpoint_useful(state, tuning_)) return false;
   // The replay of a conversion takes as long as that of dozens of steps.
   if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
+  if (is_copying_) return false;
   const TimePoint now = environment_.clock->get_time();
   const Duration search_time = std::max(now - start_time_, get_search_time(state));
   const Seconds unsaved_time =
@@ -218,7 +223,7 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
 bool SnapshotSchedule::is_gap_checkpoint_due(const wire::SearchState& state) const {
   return gap_count_ > 0 &&
          (state.pending_checkpoint_step() == 0 || gap_count_ > checkpoint_gap_count_ ||
-          2 * snapshot_bytes_ < checkpoint_bytes_);
+          (2 * snapshot_bytes_ < checkpoint_bytes_ && !is_copying_));
 }
 
 bool SnapshotSchedule::is_snapshot_due(const wire::SearchState& state) const {

@@ -61,6 +61,8 @@ class SnapshotSchedule {
   Duration write_time_{};  // The mean over the members.
   bool has_spilled_ = false;
   bool has_full_log_ = false;
+  // The logs need the pending checkpoint, whose copies advance. A later one would take as long.
+  bool is_copying_ = false;
   std::uint64_t gap_count_ = 0;             // The members for which SearchLog::has_gap holds.
   std::uint64_t checkpoint_gap_count_ = 0;  // At the last checkpoint.
 };

@@ -18,8 +18,8 @@ EntryWriter::EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> 
 }
 
 void EntryWriter::add_routed_runs(Slot destination, std::string routed_runs) {
-  has_overflowed_ |= *budget_ < 0;
-  if (has_overflowed_) return;
+  is_abandoned_ |= *budget_ < 0;
+  if (is_abandoned_) return;
   batch_bytes_ += std::ssize(routed_runs);
   batch_.emplace(destination, std::move(routed_runs));
   if (std::cmp_greater_equal(batch_bytes_, batch_size_)) submit_batch([] {}, [] {});
@@ -30,7 +30,8 @@ void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion,
   // Each release copies the list of the remaining runs.
   constexpr std::size_t kMaxReleaseCount = 32;
   constexpr std::size_t kMinPartsPerRelease = 2;
-  if (has_overflowed_) {
+  is_finishing_ = true;
+  if (is_abandoned_) {
     record_probe("engine.log_overflow");
     completion(std::nullopt);
     return;
@@ -43,6 +44,13 @@ void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion,
                     std::back_inserter(unwritten_parts_));
   parts_per_release_ = std::max(unwritten_parts_.size() / kMaxReleaseCount, kMinPartsPerRelease);
   write_next_part();
+}
+
+void EntryWriter::abandon_entry() {
+  if (is_finishing_) return;
+  is_abandoned_ = true;
+  batch_.clear();
+  submit_batch([] {}, [this] { entry_.content = {}; });
 }
 
 void EntryWriter::write_next_part() {

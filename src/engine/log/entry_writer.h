@@ -40,6 +40,10 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   void finish_entry(const EntryPointer& entry, Completion completion,
                     ProgressHandler handle_progress = nullptr);
 
+  // Frees the file once the queued writes have ended, and makes finish_entry give up. Has no effect
+  // after finish_entry.
+  void abandon_entry();
+
  private:
   using RoutedRunBatch = std::multimap<Slot, std::string>;
 
@@ -55,7 +59,8 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   std::size_t batch_size_;
   RoutedRunBatch batch_;
   std::int64_t batch_bytes_ = 0;
-  bool has_overflowed_ = false;
+  bool is_abandoned_ = false;
+  bool is_finishing_ = false;
   std::weak_ptr<const LogEntry> source_;
   std::deque<EntryContent> unwritten_parts_;
   std::size_t parts_per_release_ = 0;

@@ -143,6 +143,7 @@ void SearchLog::save_entry(LogEntry entry, bool may_defer) {
     // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
     if (std::exchange(is_saving_snapshot_, true)) return;
   }
+  if (entry.header.is_checkpoint() && !entry.header.is_copy()) released_checkpoint_step_ = 0;
   const wire::SearchState& state = entry.header.state();
   if (entry.header.is_checkpoint() && state.width() > 1 && state.checkpoint_step() > 0) {
     remove_entries([this](const LogEntry& other) {
@@ -234,12 +235,15 @@ std::shared_ptr<EntryWriter> SearchLog::begin_output() {
     output_file_ = create_file();
     output_file_bytes_ = 0;
   }
-  return create_writer(output_file_);
+  std::shared_ptr<EntryWriter> writer = create_writer(output_file_);
+  output_writer_ = writer;
+  return writer;
 }
 
 void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& header) {
   const bool is_large = header.total_load() >= node_.tuning.large_step_key_count;
   if (is_large) ++unwritten_output_count_;
+  ++queued_output_count_;
   writer.finish_entry(std::make_shared<LogEntry>(LogEntry{header}),
                       [this, self = shared_from_this(), is_large](std::optional<LogEntry> written) {
                         if (written && !is_closed_ && !release_progress_) {
@@ -249,6 +253,7 @@ void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& head
                           output_file_ = nullptr;
                           remove_unused_files();
                         }
+                        --queued_output_count_;
                         if (is_large && --unwritten_output_count_ == 0) notify_output_waiters();
                       });
   if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
@@ -305,11 +310,13 @@ std::shared_ptr<EntryWriter> SearchLog::create_writer(std::shared_ptr<SegmentFil
           {kMaxWriteBatchSize, 2 * node_.tuning.max_frame_size, node_.memory.log_queue_bytes / 8}));
 }
 
+// On a slow disk, some sync is always queued, and must not keep the unused files.
 void SearchLog::sync_files(std::function<void()> completion) {
   environment_.file_executor->submit_work(
-      [files = files_]() mutable {
-        for (const auto& file : std::exchange(files, {}))
-          capture_failure([&] { file->sync_file(); });
+      [files = std::vector<std::weak_ptr<SegmentFile>>(files_.begin(), files_.end())] {
+        for (const auto& weak_file : files) {
+          if (const auto file = weak_file.lock()) capture_failure([&] { file->sync_file(); });
+        }
       },
       std::move(completion));
 }
@@ -354,26 +361,54 @@ void SearchLog::maintain_files() {
       });
 }
 
-bool SearchLog::release_space_for_spills() {
+bool SearchLog::remove_garbage() {
+  const std::size_t file_count = files_.size();
   // After a new start, only a later snapshot would replace these, and a short disk skips it.
   remove_entries([this](const LogEntry& entry) {
     return entry.header.epoch() < state_.epoch() && !is_in_history(entry.header, state_);
   });
-  const auto is_expendable = [](const LogEntry& entry) {
-    return is_output(entry) || (is_snapshot(entry) && entry.header.is_copy());
-  };
+  return files_.size() < file_count;
+}
+
+bool SearchLog::is_releasable(ReleaseScope scope, const LogEntry& entry) const {
+  if (is_output(entry)) return true;
+  if (scope == ReleaseScope::kOutputsAndCopies) return is_snapshot(entry) && entry.header.is_copy();
+  return is_snapshot(entry) || solution_step_;
+}
+
+std::uint64_t SearchLog::count_releasable_bytes(ReleaseScope scope) const {
   std::uint64_t byte_count = 0;
-  for (const auto& [key, entry] : entries_)
-    byte_count += is_expendable(*entry) ? count_content_bytes(entry->content) : 0;
+  std::set<const SegmentFile*> files;
+  for (const auto& [key, entry] : entries_) {
+    if (!is_releasable(scope, *entry)) continue;
+    if (!entry->content.is_written()) {
+      byte_count += count_content_bytes(entry->content);
+    } else if (files.insert(entry->content.file.get()).second) {
+      byte_count += entry->content.file->get_size();
+    }
+  }
+  return byte_count;
+}
+
+bool SearchLog::release_space_for_spills(ReleaseScope scope) {
+  const bool includes_own_snapshots = scope == ReleaseScope::kAll;
+  const std::uint64_t byte_count = count_releasable_bytes(scope);
   // Otherwise the spill has failed for another reason, or would soon fail again.
-  const std::uint64_t free_bytes = count_free_bytes(environment_.file_system->get_usage());
-  if (release_progress_ ||
-      byte_count < std::max<std::uint64_t>(free_bytes / 8, 8 * node_.tuning.max_frame_size))
+  const DiskUsage disk = environment_.file_system->get_usage();
+  if ((release_progress_ && !includes_own_snapshots) ||
+      disk.used_bytes >= disk.capacity_bytes + byte_count ||
+      byte_count <= std::max(count_free_bytes(disk) / 8,
+                             std::min<std::uint64_t>(8 * node_.tuning.max_frame_size,
+                                                     disk.capacity_bytes / 16)))
     return false;
-  record_probe("engine.release_space_for_spills");
+  record_probe(includes_own_snapshots ? "engine.release_own_snapshots"
+                                      : "engine.release_space_for_spills");
   release_progress_ = max_progress_;
+  if (includes_own_snapshots) released_checkpoint_step_ = state_.pending_checkpoint_step();
   output_file_ = nullptr;
-  remove_entries(is_expendable);
+  if (const std::shared_ptr<EntryWriter> writer = output_writer_.lock()) writer->abandon_entry();
+  if (includes_own_snapshots) trace_file_ = nullptr;
+  remove_entries(std::bind_front(&SearchLog::is_releasable, this, scope));
   // Queued writes still hold their file. The next attempt's spills must wait for its removal.
   ++unwritten_output_count_;
   environment_.file_executor->submit_work([] {},

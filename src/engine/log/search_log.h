@@ -16,6 +16,11 @@
 
 namespace neroli {
 
+enum class ReleaseScope : std::uint8_t {
+  kOutputsAndCopies,  // The output entries, and the copies of snapshots.
+  kAll,               // All saved entries, except the trace entries before the solution is known.
+};
+
 // The log entries that one node holds for one job, over all attempts. An entry can be read as soon
 // as it is added. Losing one costs time, never a result, so no error leaves this class. Must be
 // owned by a std::shared_ptr.
@@ -52,6 +57,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Runs `completion` once the finished output entries of large steps exist, and released ones have
   // left the disk, or after `timeout`. Never runs it after close_log.
   void wait_for_outputs(Duration timeout, std::function<void()> completion);
+  // Returns true while a finished output entry of any size waits for the disk.
+  [[nodiscard]] bool has_queued_outputs() const { return queued_output_count_ > 0; }
 
   // Returns false if the log has the entry, if a later checkpoint has replaced it, or if its
   // copies keep being unreadable.
@@ -83,6 +90,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   [[nodiscard]] bool is_copy_deferred(const EntryKey& key) const {
     return unencoded_keys_.contains(key);
   }
+  [[nodiscard]] bool has_deferred_copies() const { return !unencoded_keys_.empty(); }
   // Returns true if a copy on a worker does not protect the entry, because this is a worker too.
   [[nodiscard]] bool needs_copy_on_node(const wire::EntryHeader& header) const;
 
@@ -108,14 +116,21 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   // Returns the disk's free space at the last maintenance, at most kMaxFreeBytes.
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 
-  // For a failed or imminent spill. Removes the entries of abandoned histories. If the output
-  // entries and the copies of snapshots take much of the disk, removes them, stores no further
-  // ones until resume_logging does, and returns true.
-  bool release_space_for_spills();
+  // Removes the entries of abandoned histories, and the files of failed writes. Returns true if
+  // that frees a file.
+  bool remove_garbage();
+  // For a failed or imminent spill. If the entries of `scope` take much of the disk, removes them
+  // and returns true. The log then stores no output entry and no copy until resume_logging does.
+  bool release_space_for_spills(ReleaseScope scope);
+  [[nodiscard]] std::uint64_t count_releasable_bytes(ReleaseScope scope) const;
   // Ends such a release if the search has advanced since, and the disk has room for several steps
   // whose runs on this node take `run_bytes`. Call it after update_checkpoints.
   void resume_logging(std::uint64_t run_bytes);
   [[nodiscard]] bool accepts_copies() const { return !release_progress_; }
+  // Returns true if a release has removed this node's own part of the checkpoint of `step`.
+  [[nodiscard]] bool has_released_checkpoint(std::uint64_t step) const {
+    return step == released_checkpoint_step_;
+  }
   // Returns true if no confirmed checkpoint follows the steps whose output entries were removed for
   // lack of space, and the log stores such entries again.
   [[nodiscard]] bool has_gap() const {
@@ -132,6 +147,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   bool read_state(const wire::SearchState& state);
   bool read_newer_state(const wire::EntryHeader& header);
   [[nodiscard]] bool is_protected(const wire::EntryHeader& header) const;
+  [[nodiscard]] bool is_releasable(ReleaseScope scope, const LogEntry& entry) const;
   void apply_checkpoints();
   void remove_obsolete_entries();
   void add_entry(LogEntry entry);
@@ -164,8 +180,10 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::vector<std::shared_ptr<SegmentFile>> files_;
   std::shared_ptr<SegmentFile> output_file_;
   std::shared_ptr<SegmentFile> trace_file_;
+  std::weak_ptr<EntryWriter> output_writer_;  // Of the last begin_output.
 
   std::size_t unwritten_output_count_ = 0;  // Of large steps, plus 1 during a release.
+  std::size_t queued_output_count_ = 0;
   std::vector<std::function<void()>> output_waiters_;
   std::unique_ptr<Timer> output_timer_;
   std::uint64_t output_bytes_ = 0;
@@ -176,7 +194,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::uint64_t max_progress_ = 0;
   std::optional<std::uint64_t> release_progress_;  // During a release: max_progress_ at its start.
   std::uint64_t gap_end_step_ = 0;                 // See has_gap.
-  std::optional<std::uint64_t> solution_step_;     // The first known state with a solution.
+  std::uint64_t released_checkpoint_step_ = 0;
+  std::optional<std::uint64_t> solution_step_;  // The first known state with a solution.
   std::function<void(const wire::EntryHeader&)> handle_protected_entry_;
   TimePoint maintenance_time_;  // When it is next due.
   bool defers_trace_copies_ = false;

@@ -83,7 +83,7 @@ TEST(SearchLogTest, ShortDiskRemovesTheEntriesOfAnAbandonedHistory) {
     entry.header.set_history_id(history_id);
     log->adopt_entry(std::move(entry));
   }
-  log->release_space_for_spills();
+  log->remove_garbage();
   EXPECT_EQ(log->list_trace_entries(/*history_id=*/0, /*step=*/0).size(), 1);
   EXPECT_EQ(log->list_trace_entries(/*history_id=*/1, /*step=*/0).size(), 0);
   EXPECT_EQ(log->list_trace_entries(/*history_id=*/2, /*step=*/0).size(), 1);

@@ -33,7 +33,7 @@ std::vector<LogBlock> decode_block_index(std::string_view bytes) {
 std::vector<SegmentFile::Footer> SegmentFile::read_footers() {
   file_ = file_system_.open_file(name_);
   is_adopted_ = true;
-  const std::uint64_t file_size = file_->get_size();
+  const std::uint64_t file_size = size_ = file_->get_size();
   std::vector<Footer> footers;
   for (std::uint64_t end = 0; end + sizeof(RecordHeader) <= file_size;) {
     std::string bytes = read_position_file(*file_, end, sizeof(RecordHeader), is_adopted_);
@@ -89,6 +89,7 @@ std::uint64_t SegmentFile::append_record(std::string& buffer, std::uint32_t type
   std::memcpy(buffer.data(), &record, sizeof(record));
   if (!file_) file_ = file_system_.create_file(name_);
   const std::uint64_t offset = file_->append_bytes(buffer);
+  size_ = offset + buffer.size();
   has_failed_ = false;
   is_synced_ = false;
   cached_bytes_ += buffer.size();

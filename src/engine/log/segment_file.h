@@ -45,6 +45,8 @@ class SegmentFile {
       : file_system_(file_system), name_(std::move(name)) {}
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  // Returns the size after the last successful append. Thread-safe.
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
 
   // Opens the file of an earlier process. Returns the footers before the first one that is
   // truncated, corrupt or of another version.
@@ -75,6 +77,7 @@ class SegmentFile {
   bool is_adopted_ = false;  // From an earlier process.
   bool is_synced_ = true;
   bool has_failed_ = false;
+  std::atomic<std::uint64_t> size_ = 0;
   std::atomic<bool> has_sync_failed_ = false;
 };
 

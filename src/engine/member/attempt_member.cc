@@ -8,6 +8,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/log/seed_snapshot.h"
 #include "engine/member/member_join.h"
+#include "engine/member/member_storage.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/replay/evacuation.h"
 #include "engine/round/single_task_rounds.h"
@@ -23,10 +24,12 @@ bool has_next_round(const wire::SearchState& state) {
 }  // namespace
 
 AttemptMember::AttemptMember(Environment& environment, NodeResources node, MemberHost& host,
-                             std::shared_ptr<MemberJob> job, NodeId driver_id, wire::Invite invite)
+                             SpaceReclaimer& reclaimer, std::shared_ptr<MemberJob> job,
+                             NodeId driver_id, wire::Invite invite)
     : environment_(environment),
       node_(std::move(node)),
       host_(host),
+      reclaimer_(reclaimer),
       job_(std::move(job)),
       counters_(*job_->counters),
       log_(*job_->log),
@@ -145,9 +148,16 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
     counters_.late_expansion_counts[invite_.driver_boot_id()] +=
         get_sum(table_->discard_lookahead(), kExpandedCounter);
   }
+  if (failure.is_disk_full() && (table_ || replay_) && !counters_.storage_failures.last) {
+    StorageFailures& storage = counters_.storage_failures;
+    storage.load =
+        measure_storage_load(*node_.run_store, environment_.file_system->get_usage(), log_);
+    storage.failed_run_bytes = storage.load->run_bytes();
+  }
   if (failure.reporter_id() != node_.node_id) return;
   if (!is_read_error(failure)) {
-    if (failure.cause() == wire::FAILURE_CAUSE_DISK && !log_.release_space_for_spills())
+    if (failure.cause() == wire::FAILURE_CAUSE_DISK &&
+        !log_.release_space_for_spills(ReleaseScope::kOutputsAndCopies))
       counters_.storage_failures.record_failure(failure, progress_);
     return;
   }
@@ -174,8 +184,9 @@ void AttemptMember::leave_starved_attempt() {
 
 bool AttemptMember::is_active() const {
   return phase_ != Phase::kFailed &&
-         (running_work_count_ > 0 || unspilled_bytes_ > 0 || phase_ == Phase::kPaused ||
-          claim_.is_waiting() || links_.has_undelivered_frames() || unread_frames_.is_decoding() ||
+         (running_work_count_ > 0 || unspilled_bytes_ > 0 || is_waiting_for_space_ ||
+          phase_ == Phase::kPaused || claim_.is_waiting() || links_.has_undelivered_frames() ||
+          unread_frames_.is_decoding() ||
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
@@ -272,8 +283,10 @@ EntryList AttemptMember::take_listed_entries() {
 
 void AttemptMember::record_join(const wire::SearchState& state) {
   is_alone_ = state.members_size() == 1;
+  progress_ = state.progress();
   counters_.next_epoch = std::max(counters_.next_epoch, state.epoch() + 1);
   counters_.has_planned_end = counters_.has_aborted_tasks = false;
+  counters_.storage_failures.load.reset();
   counters_.is_disturbed = counters_.is_disturbed.value_or(false);
 }
 

@@ -17,6 +17,7 @@
 #include "engine/replay/replay_table.h"
 #include "engine/replay/unit_history.h"
 #include "engine/resources/processor_share.h"
+#include "engine/resources/space_reclaimer.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
@@ -67,7 +68,8 @@ struct MemberJob {
 class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
  public:
   AttemptMember(Environment& environment, NodeResources node, MemberHost& host,
-                std::shared_ptr<MemberJob> job, NodeId driver_id, wire::Invite invite);
+                SpaceReclaimer& reclaimer, std::shared_ptr<MemberJob> job, NodeId driver_id,
+                wire::Invite invite);
 
   // Throws InputError if the invitation's puzzle is invalid.
   std::shared_ptr<const AttemptContext> get_context();
@@ -219,6 +221,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void start_exchange(RoundPlan plan);
   void advance_round();
   void read_frames();
+  // Returns false while the member waits for the spills that a full disk has deferred.
+  bool acquire_space();
   // Returns true if the node's AdmissionQueue lets this member start a task now.
   bool acquire_tables();
   void release_claim();
@@ -254,6 +258,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   Environment& environment_;
   NodeResources node_;
   MemberHost& host_;
+  SpaceReclaimer& reclaimer_;
   std::shared_ptr<MemberJob> job_;
   JobCounters& counters_;
   SearchLog& log_;
@@ -286,6 +291,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::uint64_t first_interrupted_round_ = UINT64_MAX;
   std::size_t running_work_count_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
+  bool is_waiting_for_space_ = false;
   std::uint64_t progress_ = 0;
   Duration lookahead_time_{};  // Of all threads, since the last report.
   TimePoint round_end_time_;

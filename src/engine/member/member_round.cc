@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/balance/storage_limits.h"
 #include "engine/member/attempt_member.h"
+#include "engine/member/member_storage.h"
 #include "engine/protocol/run_checksum.h"
 #include "runtime/file_wait.h"
 
@@ -52,7 +54,7 @@ void AttemptMember::advance_round() {
     send_report();
   const std::optional<wire::RoundSummary> summary = round_->exchange->advance_stages();
   if (links_.has_queued_frames()) round_->send_time = environment_.clock->get_time();
-  if (unspilled_bytes_ > node_.memory.queue_bytes) return;
+  if (unspilled_bytes_ > node_.memory.queue_bytes || !acquire_space()) return;
   round_->exchange->grant_credits();
   summary ? end_round(*summary) : start_lookahead_tasks();
 }
@@ -67,10 +69,24 @@ void AttemptMember::read_frames() {
   }
 }
 
+bool AttemptMember::acquire_space() {
+  if (is_waiting_for_space_) return false;
+  if (!node_.run_store->has_deferred_spills() ||
+      node_.run_store->is_small_attempt(*context_->run_bytes))
+    return true;
+  is_waiting_for_space_ = true;
+  reclaimer_.reclaim_space([this, self = shared_from_this()](const auto& failure) {
+    is_waiting_for_space_ = false;
+    activity_time_ = environment_.clock->get_time();
+    failure ? fail_attempt(*failure) : run_and_advance([] {});
+  });
+  return false;
+}
+
 // A member pauses between any two tasks, so its release never depends on another node.
 bool AttemptMember::acquire_tables() {
   if (must_release_tables_) unpin_representations();
-  if (claim_.is_waiting() || must_release_tables_) return false;
+  if (claim_.is_waiting() || must_release_tables_ || !acquire_space()) return false;
   if (!table_) return true;
   const std::uint64_t table_bytes = table_->get_state().min_capacity_bytes() / 2;
   if (table_bytes == 0 && table_->is_single_task_round()) return true;
@@ -396,24 +412,18 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   if (log_.has_gap()) add_sum(counters, kLogGapCounter, 1);
   add_sum(counters, kFreeDiskByteCounter, log_.get_free_bytes());
   if (const std::uint64_t step = table_->get_state().pending_checkpoint_step();
-      step != 0 && job_->copy_sender->has_copies(step)) {
+      step != 0 && !log_.has_released_checkpoint(step) && job_->copy_sender->has_copies(step)) {
     add_sum(counters, kCopiedCheckpointCounter, 1);
     add_sum(counters, kNodeCheckpointCounter, job_->copy_sender->is_stored_on_nodes(step) ? 1 : 0);
+  } else if (step != 0 && (job_->copy_sender->has_transfers() || log_.has_deferred_copies())) {
+    add_sum(counters, kCopyingCounter, 1);
   }
   const DiskUsage disk = environment_.file_system->get_usage();
   report.add_disk_capacity_bytes(disk.capacity_bytes);
   report.add_disk_used_bytes(disk.used_bytes);
-  // The rest is for the snapshots and the trace entries, which no spill can displace.
-  constexpr std::uint64_t kDiskBytesPerSpilledByte = 4;
-  // Every member receives every report, so it omits an ample storage.
-  constexpr std::uint64_t kAmpleStorageFactor = 64;
-  const std::uint64_t storage_bytes =
-      (disk.capacity_bytes / kDiskBytesPerSpilledByte) +
-      std::min(node_.run_store->get_capacity_bytes(), DiskUsage::kMaxCapacityBytes);
-  if (storage_bytes / kAmpleStorageFactor <= *context_->run_bytes) {
-    report.add_storage_bytes(table_->get_slot());
-    report.add_storage_bytes(storage_bytes);
-  }
+  report_storage(table_->get_slot(),
+                 compute_storage_bytes(*node_.run_store, disk, counters_.storage_failures),
+                 *context_->run_bytes, report);
   report.set_run_bytes(*context_->run_bytes);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   const Duration wait_time =

@@ -7,6 +7,7 @@
 #include "engine/algorithm/search_outcome.h"
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
+#include "engine/member/member_storage.h"
 #include "engine/protocol/analysis_progress.h"
 #include "engine/protocol/search_history.h"
 #include "jobs/job_record.h"
@@ -195,8 +196,9 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
     }
     end_attempt(std::exchange(latest, invite).attempt_id());
     jobs_[job_id].driver_id = driver_id;
-    members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
-        environment_, plan_attempt_resources(invite), host_, get_job(job_id), driver_id, invite);
+    members_[invite.attempt_id()] =
+        std::make_shared<AttemptMember>(environment_, plan_attempt_resources(invite), host_,
+                                        reclaimer_, get_job(job_id), driver_id, invite);
   }
   return members_.at(invite.attempt_id());
 }
@@ -304,7 +306,12 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 }
 
 void SearchNode::check_disk() {
-  release_space_for_spills();
+  // The trace entries and the tables of a search that spills need space too.
+  constexpr std::uint64_t kMinFreeShareDivisor = 8;
+  const DiskUsage disk = environment_.file_system->get_usage();
+  if (resources_.run_store->has_spilled_runs() &&
+      disk.used_bytes >= disk.capacity_bytes - (disk.capacity_bytes / kMinFreeShareDivisor))
+    release_log_space(ReleaseScope::kOutputsAndCopies);
   // The only node has no successor, so it waits for its disk.
   if (environment_.get_node_count() == 1 && !environment_.is_worker()) return;
   const bool is_urgent = std::ranges::any_of(members_, [](const auto& entry) {
@@ -336,16 +343,16 @@ void SearchNode::check_disk() {
   }
 }
 
-// A spill that fails would end its attempt.
-void SearchNode::release_space_for_spills() {
-  constexpr std::uint64_t kMinFreeShareDivisor = 8;
-  const DiskUsage disk = environment_.file_system->get_usage();
-  if (!resources_.run_store->has_spilled_runs() ||
-      disk.used_bytes < disk.capacity_bytes - (disk.capacity_bytes / kMinFreeShareDivisor))
-    return;
-  for (const auto& [job_id, job] : jobs_) {
-    if (job.shared) job.shared->log->release_space_for_spills();
+bool SearchNode::release_log_space(ReleaseScope max_scope) {
+  bool has_released = false;
+  for (const auto& [job_id, job] : jobs_)
+    has_released |= job.shared && job.shared->log->remove_garbage();
+  for (const ReleaseScope scope : {ReleaseScope::kOutputsAndCopies, ReleaseScope::kAll}) {
+    if (has_released || scope > max_scope) break;
+    for (const auto& [job_id, job] : jobs_)
+      has_released |= job.shared && job.shared->log->release_space_for_spills(scope);
   }
+  return has_released;
 }
 
 void SearchNode::check_readiness() {
@@ -480,30 +487,59 @@ wire::ActivityReply SearchNode::answer_activity_query(const wire::QueryActivity&
   return answer;
 }
 
+void SearchNode::describe_storage(const wire::Invite& invite, MemberJob& job,
+                                  wire::InviteReply& answer) {
+  StorageFailures& storage = job.counters->storage_failures;
+  if (invite.retries_storage() && std::exchange(storage.last, std::nullopt)) {
+    ++storage.retry_count;
+    storage.full_disk_count = 0;
+  }
+  // The job has waited, and this node may drive it next.
+  if (invite.retries_storage() && !storage.first_decline_time)
+    storage.first_decline_time = environment_.clock->get_time();
+  const RunStore& run_store = *resources_.run_store;
+  const DiskUsage disk = environment_.file_system->get_usage();
+  answer.set_storage_bytes(compute_storage_bytes(run_store, disk, storage));
+  // A replay divides the ranges evenly, and only the balancer of a running attempt by storage.
+  if (!invite.lists_entries() && storage.last && storage.last->is_disk_full()) {
+    job.log->remove_kept_snapshots();
+    const std::uint64_t spare_bytes = measure_storage_load(run_store, disk, *job.log).spare_bytes();
+    if (can_take_fewer_ranges(storage, std::min(answer.storage_bytes(), spare_bytes))) {
+      record_probe("engine.return_with_fewer_ranges");
+      storage.last.reset();
+    }
+  }
+  if (storage.last) *answer.mutable_storage_failure() = *storage.last;
+  if (disk_watchdog_.is_hung())
+    *answer.mutable_storage_failure() = create_hung_disk_failure(resources_.node_id);
+  answer.set_storage_failure_count(storage.count);
+  answer.set_disk_capacity_bytes(disk.capacity_bytes);
+  if (!invite.lists_entries()) storage.load.reset();
+  // The others have already taken the runs of a node that has failed earlier.
+  if (storage.load) {
+    *answer.mutable_storage_load() = *storage.load;
+  } else if (invite.lists_entries() && !storage.last) {
+    *answer.mutable_storage_load() = measure_storage_load(run_store, disk, *job.log);
+  }
+}
+
 void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
   // The driver's own member exists already, unless its job has ended.
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
   MemberJob& job = *get_job(call.job_id());
   if (call.invite().discards_search() && call.invite().lists_entries())
     discard_search(job, call.invite().attempt_id());
-  job.counters->is_disturbed = job.counters->is_disturbed.value_or(call.invite().lists_entries() &&
-                                                                   !environment_.is_worker());
-  StorageFailures& storage = job.counters->storage_failures;
-  if (call.invite().retries_storage() && std::exchange(storage.last, std::nullopt))
-    ++storage.retry_count;
+  job.counters->is_disturbed = job.counters->is_disturbed.value_or(
+      call.invite().lists_entries() && !call.invite().begins_search() && !environment_.is_worker());
   const auto answer = std::make_shared<wire::InviteReply>();
+  describe_storage(call.invite(), job, *answer);
   answer->set_is_disk_unreadable(
       job.counters->read_errors.is_disk_unreadable(environment_.clock->get_time()));
   const bool is_disk_excluded =
       answer->is_disk_unreadable() && call.invite().excludes_unreadable_disks();
   job.counters->is_disk_excluded = is_disk_excluded;
-  if (storage.last) *answer->mutable_storage_failure() = *storage.last;
-  if (disk_watchdog_.is_hung())
-    *answer->mutable_storage_failure() = create_hung_disk_failure(resources_.node_id);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
-  answer->set_disk_capacity_bytes(environment_.file_system->get_usage().capacity_bytes);
   answer->set_steal_percent(environment_.steal_percent);
-  answer->set_storage_failure_count(storage.count);
   answer->set_is_disturbed(*job.counters->is_disturbed);
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
@@ -525,6 +561,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   *answer->mutable_counters() = job.counters->totals;
   *answer->mutable_unreported_counters() = job.counters->unreported;
   const auto send = [=, this, log = job.log.get()] {
+    answer->set_has_queued_outputs(log->has_queued_outputs());
     send_listing(call.invite(), log->list_entries(), answer, reply);
   };
   if (call.invite().omits_outputs()) return send();

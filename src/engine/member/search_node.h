@@ -100,7 +100,8 @@ class SearchNode {
   };
 
   void read_files();
-  void release_space_for_spills();
+  // Removes the least valuable entries of all logs, and returns false if there are none.
+  bool release_log_space(ReleaseScope max_scope);
   NodeResources plan_attempt_resources(const wire::Invite& invite);
   void record_analysis_progress(const std::string& job_id, const wire::AnalysisProgress& analysis);
   void handle_discard(NodeId driver_id, const wire::SearchCall& call);
@@ -110,6 +111,8 @@ class SearchNode {
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   wire::ActivityReply answer_activity_query(const wire::QueryActivity& query);
+  // Also ends the node's exclusion for a storage failure, if `invite` permits that.
+  void describe_storage(const wire::Invite& invite, MemberJob& job, wire::InviteReply& answer);
   void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void send_listing(const wire::Invite& invite, EntryList entries,
                     const std::shared_ptr<wire::InviteReply>& answer, const Reply& reply);
@@ -124,6 +127,8 @@ class SearchNode {
   NodeResources resources_;
   std::shared_ptr<CopySender::Window> copy_window_ =
       std::make_shared<CopySender::Window>(*environment_.clock, resources_);
+  SpaceReclaimer reclaimer_{environment_, resources_.run_store,
+                            [this] { return release_log_space(ReleaseScope::kAll); }};
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.

@@ -42,6 +42,7 @@ enum Counter : std::uint8_t {
   kWorkerFailureCounter,       // Attempts that a worker has ended.
   kMassLossCounter,            // Recoveries on fewer than half as many members.
   kNodeCheckpointCounter,      // The part of kCopiedCheckpointCounter that a node stores.
+  kCopyingCounter,             // Members that are copying entries while a checkpoint is pending.
   kLogGapCounter,              // Members for which SearchLog::has_gap holds.
   kNewStartCounter,            // Starts at depth 0 with Invite.discards_search.
   kTaskMicrosecondCounter,     // Processor time, in rounds of several members.

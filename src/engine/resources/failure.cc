@@ -37,7 +37,10 @@ std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function
   } catch (const FailedReadError& error) {
     return create_failure(wire::FAILURE_CAUSE_FAILED_READ, node_id, node_id, error.what());
   } catch (const StorageError& error) {
-    return create_failure(wire::FAILURE_CAUSE_DISK, node_id, node_id, error.what());
+    wire::Failure failure =
+        create_failure(wire::FAILURE_CAUSE_DISK, node_id, node_id, error.what());
+    failure.set_is_disk_full(dynamic_cast<const DiskFullError*>(&error) != nullptr);
+    return failure;
   } catch (const RepresentationError& error) {
     return create_failure(wire::FAILURE_CAUSE_STOPPED, node_id, node_id, error.what());
   } catch (const TaskStoppedError& error) {

@@ -18,13 +18,20 @@ namespace neroli {
 struct StorageFailures {
   void record_failure(const wire::Failure& failure, std::uint64_t progress) {
     last = failure;
+    if (failure.is_disk_full()) ++full_disk_count;
     count = progress > max_progress ? 1 : count + 1;
     max_progress = std::max(progress, max_progress);
   }
 
-  std::optional<wire::Failure> last;  // The node takes no work until a driver clears it.
-  std::uint32_t count = 0;            // Those at no greater progress than max_progress.
-  std::uint32_t retry_count = 0;      // How often a driver has cleared `last` after a wait.
+  // The node takes no work until a driver clears it, or it returns with fewer ranges.
+  std::optional<wire::Failure> last;
+  // When any member's full disk ended this node's last attempt, until the search continues.
+  std::optional<wire::StorageLoad> load = std::nullopt;
+  std::uint64_t failed_run_bytes = 0;  // Its run_bytes at the last such time.
+  std::uint32_t full_disk_count = 0;   // Since a driver has last cleared `last`.
+  std::uint32_t count = 0;             // Those at no greater progress than max_progress.
+  std::uint32_t retry_count = 0;       // How often a driver has cleared `last` after a wait.
+  Duration wait_search_time{};         // The search's time when this node last made it wait.
   std::uint64_t max_progress = 0;
   std::optional<TimePoint> first_decline_time;  // When one first kept this node from driving.
 };

@@ -72,6 +72,7 @@ struct RunLedger {
   MemoryReservation reservation;
   std::atomic<std::uint64_t> used_bytes = 0;
   std::atomic<std::uint64_t> index_bytes = 0;  // The part that spilled runs use.
+  std::atomic<std::uint64_t> total_bytes = 0;  // The sum of StoredRun::get_byte_count.
   std::list<std::weak_ptr<StoredRun>> scattered_runs;
   std::list<std::weak_ptr<StoredRun>> other_runs;
   std::atomic<std::uint64_t> verified_read_count = 0;  // Incremented without `mutex`.
@@ -126,6 +127,7 @@ StoredRun::~StoredRun() {
   const std::uint64_t byte_count = get_resident_size(*run_);
   const std::scoped_lock lock(ledger_->mutex);
   ledger_->replace_bytes(byte_count, 0);
+  ledger_->total_bytes -= byte_count_;
   if (spill_) ledger_->index_bytes -= byte_count;
   if (resident_entry_) ledger_->get_resident_runs(kind_).erase(*resident_entry_);
 }
@@ -209,11 +211,19 @@ std::shared_ptr<StoredRun> RunStore::add_run(Run run,
       std::make_shared<StoredRun>(std::move(run), kind, ledger_, std::move(attempt_bytes));
   const std::scoped_lock lock(ledger_->mutex);
   ledger_->replace_bytes(0, byte_count);
+  ledger_->total_bytes += stored->get_byte_count();
   stored->resident_entry_ = ledger_->add_resident_run(stored);
   return stored;
 }
 
 PayloadPool& RunStore::get_payload_pool() const { return ledger_->payload_pool; }
+
+std::uint64_t RunStore::get_free_bytes() const {
+  return std::min(limits_.spill_bytes - std::min(limits_.spill_bytes, ledger_->used_bytes.load()),
+                  accountant_.get_available_bytes(MemoryClass::kEvictable));
+}
+
+std::uint64_t RunStore::get_total_bytes() const { return ledger_->total_bytes; }
 
 bool RunStore::is_over_limit() const {
   return ledger_->used_bytes > limits_.spill_bytes ||
@@ -272,6 +282,9 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
                     "--memory leaves for it",
                     ledger_->index_bytes >> 20));
   }
+  const bool can_defer = accountant_.get_available_bytes(MemoryClass::kTransient) >
+                         accountant_.get_headroom_bytes() / 4;
+  if (has_deferred_spills_ && can_defer) return 0;
   const std::uint64_t byte_count = run.get_byte_count();
   RunList runs;
   const auto claim_own_run = [&] {
@@ -292,9 +305,20 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
                         std::back_inserter(runs));
     }
   }
-  const std::uint64_t written_bytes = spill_runs(std::move(runs));
+  try {
+    unreported_bytes_ += spill_runs(std::move(runs));
+  } catch (const DiskFullError&) {
+    if (!can_defer) throw;
+    has_deferred_spills_ = true;
+  }
   accountant_.restore_headroom();
-  return written_bytes + unreported_bytes_.exchange(0);
+  return unreported_bytes_.exchange(0);
+}
+
+void RunStore::retry_deferred_spills() {
+  has_deferred_spills_ = false;
+  while (is_over_limit() && evict_batch() > 0) {
+  }
 }
 
 // Each write costs two switches between threads, and holds a copy of its runs.
@@ -335,15 +359,20 @@ RunList RunStore::claim_newest_runs(std::uint64_t byte_count, bool is_eviction) 
   return runs;
 }
 
+std::uint64_t RunStore::evict_batch() {
+  const std::uint64_t written_bytes =
+      spill_runs(claim_newest_runs(get_batch_bytes(), /*is_eviction=*/true));
+  unreported_bytes_ += written_bytes;
+  return written_bytes;
+}
+
 void RunStore::evict_runs(std::uint64_t byte_count) {
   const FileWaitScope scope(FileWaitScope::kEvictionTimeout);
   try {
     for (std::uint64_t evicted_bytes = 0; evicted_bytes < byte_count;) {
-      RunList runs = claim_newest_runs(get_batch_bytes(), /*is_eviction=*/true);
-      if (runs.empty()) return;
-      const std::uint64_t written_bytes = spill_runs(std::move(runs));
+      const std::uint64_t written_bytes = evict_batch();
+      if (written_bytes == 0) return;
       evicted_bytes += written_bytes;
-      unreported_bytes_ += written_bytes;
     }
   } catch (const StorageError& error) {
     spdlog::debug("cannot evict runs: {}", error.what());

@@ -105,6 +105,10 @@ class RunStore {
   [[nodiscard]] PayloadPool& get_payload_pool() const;
   // Returns the most memory that the runs can have.
   [[nodiscard]] std::uint64_t get_capacity_bytes() const;
+  // Returns the memory that further runs can take without a spill.
+  [[nodiscard]] std::uint64_t get_free_bytes() const;
+  // Returns the size of all runs, spilled or not.
+  [[nodiscard]] std::uint64_t get_total_bytes() const;
   [[nodiscard]] bool is_over_limit() const;
   [[nodiscard]] bool has_spilled_runs() const;
   // Returns true if an attempt with `byte_count` bytes of runs does not spill them itself.
@@ -122,7 +126,12 @@ class RunStore {
   // unless it is kScattered and other runs can go. Returns the bytes written, with those of any
   // eviction since. The run of a small attempt stays in memory while the accountant has headroom.
   // Blocks, and throws StorageError, also if the indices of the spilled runs fill the memory.
+  // A full disk only defers the spill while a quarter of the headroom remains.
   std::uint64_t spill_if_over_limit(StoredRun& run);
+  // While it returns true, large attempts must add no further work; see SpaceReclaimer.
+  [[nodiscard]] bool has_deferred_spills() const { return has_deferred_spills_; }
+  // Spills until the store is within its limit. Blocks, and throws StorageError.
+  void retry_deferred_spills();
 
  private:
   [[nodiscard]] bool is_exempt_from_spill(const StoredRun& run) const;
@@ -136,6 +145,8 @@ class RunStore {
   // Spills the claimed `runs`, and returns the bytes written.
   std::uint64_t spill_runs(RunList runs);
   std::uint64_t write_runs(std::span<const std::shared_ptr<StoredRun>> runs, SpillFiles& files);
+  // Spills a batch of any runs, and returns the bytes written.
+  std::uint64_t evict_batch();
   void evict_runs(std::uint64_t byte_count);
 
   MemoryAccountant accountant_;
@@ -143,7 +154,8 @@ class RunStore {
   std::shared_ptr<RunLedger> ledger_;
   SpillFiles depth_files_;
   SpillFiles candidate_files_;
-  std::atomic<std::uint64_t> unreported_bytes_ = 0;  // Written by evictions.
+  std::atomic<std::uint64_t> unreported_bytes_ = 0;  // That spill_if_over_limit has not returned.
+  std::atomic<bool> has_deferred_spills_ = false;
   MemoryAccountant::EvictorHandle evictor_;
 };
 

@@ -128,8 +128,15 @@ TEST_F(RunStoreTest, SliceIsEqualBeforeAndAfterSpill) {
 
 TEST_F(RunStoreTest, FailedSpillLeavesRunInMemory) {
   test_store.disk.set_capacity(100);
-  EXPECT_THROW(store.spill_if_over_limit(*run), DiskFullError);
+  EXPECT_EQ(store.spill_if_over_limit(*run), 0);
+  EXPECT_TRUE(store.has_deferred_spills());
+  EXPECT_THROW(store.retry_deferred_spills(), DiskFullError);
   EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
+
+  test_store.disk.set_capacity(simulation::Disk::kUnlimitedCapacity);
+  store.retry_deferred_spills();
+  EXPECT_TRUE(run->is_spilled());
+  EXPECT_FALSE(store.has_deferred_spills());
 }
 
 TEST_F(RunStoreTest, FullDiskFailsOnlyTheLargeAttempt) {
@@ -147,12 +154,14 @@ TEST_F(RunStoreTest, FullDiskFailsOnlyTheLargeAttempt) {
         *shared_store.add_run(encode_run(create_keys(5, 1000, 1000), 1), attempt_bytes));
   };
 
-  EXPECT_THROW(store_keys(large_bytes), DiskFullError);
+  EXPECT_EQ(store_keys(large_bytes), 0);
+  EXPECT_TRUE(shared_store.has_deferred_spills());
   // The released runs add up to more than the limit of a small attempt.
   for (int depth = 0; depth < 100; ++depth) ASSERT_EQ(store_keys(small_bytes), 0);
 
   // The tasks of the large attempt can take the whole headroom.
   const MemoryReservation headroom = accountant.charge_bytes(200'000);
+  EXPECT_THROW(store_keys(large_bytes), DiskFullError);
   EXPECT_EQ(store_keys(small_bytes), 0);
   const auto add_runs = [&] {
     for (int run_count = 0; run_count < 1000; ++run_count)
