@@ -109,17 +109,29 @@ class BucketProcessor {
     table_.labels.clear();
     table_.candidates.clear();
     const std::string_view labels = take_only_payload(records[kPreviousRole], prefix);
+    reserve_bucket_memory(labels.size() / sizeof(Label));
     if (!labels.empty()) decoder_.decode_labels(labels, table_.labels);
     encoder_.reset_dictionary(labels.empty() ? StateDictionary() : decoder_.get_dictionary());
+    loaded_label_count_ = table_.labels.size();
+    bool is_indexed = false;
+    const auto join_candidates = [&] {
+      std::exchange(is_indexed, true) ? table_.link_labels() : table_.index_labels();
+      joiner_.join_candidates(&table_);
+    };
+    // With their duplicates, the candidates can be many times as large as the bucket.
     for (const RecordView& record : take_bucket(records[kCandidateRole], prefix)) {
+      if (table_.candidates.size() >
+          std::max(table_.labels.size(), scratch_byte_limit_ / 2 / kScratchBytesPerLabel)) {
+        join_candidates();
+        reserve_bucket_memory(table_.labels.size());
+      }
       decoder_.decode_labels(record.payload, table_.candidates);
     }
     const std::string_view tombstones = take_only_payload(records[kPrivateRole], prefix);
     tombstones_.load_keys(tombstones);
     task.undrained_bytes += tombstones.size();
-    loaded_label_count_ = table_.labels.size();
-    table_.index_labels();
-    joiner_.join_candidates(&table_);
+    join_candidates();
+    reserve_bucket_memory(table_.labels.size());
   }
 
   void finish_bucket(Task& task, KeyWord prefix) {
@@ -145,15 +157,15 @@ class BucketProcessor {
     } else if (task.input.has_position_limit) {
       bound_uncounted_positions(task);
     }
-    reserve_bucket_memory();
+    reserve_bucket_memory(table_.labels.size());
     task.unreported_label_count += table_.labels.size();
     write_bucket(task, prefix);
     flush_output(task, std::min(kMaxUnsentBytes, scratch_byte_limit_ / 8) / sizeof(Label));
     if (task.unreported_label_count > kLabelsPerReport) report_progress(task);
   }
 
-  void reserve_bucket_memory() {
-    const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
+  void reserve_bucket_memory(std::size_t label_count) {
+    const std::size_t scratch_bytes = label_count * kScratchBytesPerLabel;
     if (scratch_bytes <= scratch_byte_limit_ / 2) return;
     enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
                   accountant_.get_capacity_bytes() + scratch_byte_limit_,
@@ -217,7 +229,7 @@ class BucketProcessor {
     output.successor_count += count_candidates() - earlier_count;
     if (table_.candidates.size() >= kMinJoinedCount) joiner_.join_candidates(&table_);
     task.input.throw_if_stopped();
-    reserve_bucket_memory();
+    reserve_bucket_memory(table_.labels.size());
     flush_large_output(task);
     if (task.input.collect_sample && output.sample_keys.empty()) {
       output.sample_keys = space_.encode_position(
