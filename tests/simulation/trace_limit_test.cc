@@ -9,9 +9,11 @@
 namespace neroli::simulation {
 namespace {
 
-SolvedPuzzle create_bottleneck_job() {
+SolvedPuzzle create_bottleneck_job(bool can_carry = false) {
+  Puzzle bottleneck = create_bottleneck_puzzle();
+  bottleneck.can_carry = can_carry;
   SolvedPuzzle puzzle;
-  puzzle.canonical_puzzle = serialize_puzzle(create_bottleneck_puzzle());
+  puzzle.canonical_puzzle = serialize_puzzle(bottleneck);
   return puzzle;
 }
 
@@ -32,8 +34,23 @@ TEST(TraceLimitTest, FailsAtThePositionLimitBehindABottleneck) {
   EXPECT_THAT(job.wait_for_end(0).error, ::testing::HasSubstr("max_positions=1000"));
 }
 
-TEST(TraceLimitTest, RetainsEveryDepthIfTheTraceExceedsItsLimit) {
+TEST(TraceLimitTest, PrunesATraceWhoseEarlierDepthsExceedItsMemory) {
   const SolvedPuzzle puzzle = create_bottleneck_job();
+  for (const std::size_t node_count : {1, 3}) {
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.trace_memory_bytes = 64;
+    scenario.tuning.min_trace_successor_limit = 100'000;
+    LargeJob job(scenario, puzzle);
+    job.submit_job(0, {.solution_only = true});
+    const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+    EXPECT_EQ(outcome.result.optimal_moves, kBottleneckMoveCount);
+    EXPECT_EQ(outcome.statistics.recoveries, 0);
+  }
+}
+
+// A move of several pieces rules the pruning out.
+TEST(TraceLimitTest, RetainsEveryDepthIfTheTraceExceedsItsLimit) {
+  const SolvedPuzzle puzzle = create_bottleneck_job(/*can_carry=*/true);
   for (const std::size_t node_count : {1, 3}) {
     Scenario scenario = create_large_job_scenario(node_count, 1);
     scenario.tuning.trace_memory_bytes = 64;

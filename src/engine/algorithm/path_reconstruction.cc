@@ -12,6 +12,7 @@
 #include "base/probe.h"
 #include "search/keys/key_set.h"
 #include "search/local/local_search.h"
+#include "search/representation_catalog.h"
 
 namespace neroli {
 namespace {
@@ -40,7 +41,8 @@ PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> spac
       layers_(state.trace_layers().begin(), state.trace_layers().end()),
       path_{Key(state.goal_key().begin(), state.goal_key().end())},
       origin_(path_.back()),
-      depth_(state.goal_depth()) {
+      depth_(state.goal_depth()),
+      width_(std::max(state.width(), 1U)) {
   std::erase_if(layers_, [&](const auto& layer) { return layer.depth() >= depth_; });
   if (reduction == nullptr) return;
   Position position = space_->decode_key(origin_);
@@ -95,15 +97,55 @@ void PathReconstruction::compute_local_depths() {
   local_depths_ = std::move(depths);
   local_depth_bytes_ = search.get_position_count() * key_word_count_ * sizeof(KeyWord);
   layers_.clear();
+  layer_anchors_.reset();
+  discard_outward_search();
+}
+
+void PathReconstruction::discard_outward_search() {
   distance_layers_.clear();
   predecessor_.clear();
   whole_marks_.clear();
+  first_successor_count_ = scanner_.get_successor_count();
+  remote_query_count_ = 0;
+}
+
+std::uint64_t PathReconstruction::count_successors() const {
+  return scanner_.get_successor_count() - first_successor_count_ +
+         (remote_query_count_ * kQueryCost);
+}
+
+bool PathReconstruction::is_pruning_due() const {
+  // Each member decodes its part of the layer within the timeouts of one query.
+  constexpr std::uint64_t kMaxPositionsPerMember = 1 << 24;
+  const Puzzle* const puzzle = limits_.puzzle;
+  const std::uint64_t successor_count = count_successors();
+  if (puzzle == nullptr || puzzle->can_carry || puzzle->metric == Metric::kPush || layer_anchors_ ||
+      get_radius() <= limits_.max_unlimited_radius ||
+      successor_count <= std::min(limits_.min_pruned_successor_count, limits_.max_successor_count))
+    return false;
+  if (layers_.empty()) return true;
+  const wire::TraceLayer& layer = layers_.back();
+  const bool can_list_keys = layer.representation_id() == 0 ||
+                             RepresentationChoice::decode_id(layer.representation_id()).kind ==
+                                 RepresentationKind::kMatrices;
+  return can_list_keys &&
+         depth_histogram_.at(layer.depth()) / width_ <=
+             std::min(successor_count / kLocalPositionCost, kMaxPositionsPerMember);
+}
+
+void PathReconstruction::prune_keys(std::vector<KeyWord>& keys, std::uint64_t move_count) const {
+  std::vector<KeyWord> kept_keys;
+  for (std::size_t offset = 0; offset < keys.size(); offset += key_word_count_) {
+    const auto key = std::span(keys).subspan(offset, key_word_count_);
+    if (layer_anchors_.value().count_displaced_pieces(space_->decode_key(key)) <= move_count)
+      append_keys(kept_keys, key);
+  }
+  keys = std::move(kept_keys);
 }
 
 void PathReconstruction::enforce_successor_limit() {
   if (get_radius() <= limits_.max_unlimited_radius) return;
-  const std::uint64_t successor_count =
-      scanner_.get_successor_count() - first_successor_count_ + (remote_query_count_ * kQueryCost);
+  const std::uint64_t successor_count = count_successors();
   const bool exceeds_limit = successor_count > limits_.max_successor_count;
   if (!has_tried_local_depths_ && (exceeds_limit || successor_count > kTypicalSuccessorCount)) {
     const auto counts =
@@ -138,6 +180,7 @@ void PathReconstruction::push_distance_layer() {
     outer.keys = subtract_keys(outer.keys, distance_layers_[distance_layers_.size() - 2].keys,
                                key_word_count_);
   }
+  if (layer_anchors_) prune_keys(outer.keys, get_radius() - distance_layers_.size());
   outer.keys.shrink_to_fit();
   outer.is_whole = inner.is_whole && is_first_part && inner.cursor.word_count == inner.keys.size();
   if (!outer.is_whole) record_probe("engine.trace_in_parts");
@@ -202,7 +245,6 @@ void PathReconstruction::extend_path() {
     throw CorruptDataError(
         fmt::format("no path from depth={} to depth={}", depth_, depth_ - get_radius()));
   }
-  distance_layers_.clear();
   for (Key predecessor = std::exchange(predecessor_, {});; whole_marks_.pop_back()) {
     if (reduction_ == nullptr) {
       CHECK(!predecessor.empty(), "a marked position of depth={} has no marked neighbor", depth_);
@@ -214,15 +256,22 @@ void PathReconstruction::extend_path() {
     if (whole_marks_.empty()) break;
     predecessor = choose_predecessor(scanner_.select_neighbors(origin_, whole_marks_.back()));
   }
-  whole_marks_.clear();
-  first_successor_count_ = scanner_.get_successor_count();
-  remote_query_count_ = 0;
+  discard_outward_search();
   has_tried_local_depths_ = false;
-  if (!layers_.empty() && get_radius() == 0) layers_.pop_back();
+  if (layers_.empty() || get_radius() > 0) return;
+  layers_.pop_back();
+  layer_anchors_.reset();
 }
 
-std::span<const KeyWord> PathReconstruction::prepare_query() {
+const LayerQuery* PathReconstruction::prepare_query() {
   while (depth_ > 0) {
+    if (is_pruning_due()) {
+      record_probe("engine.prune_trace");
+      discard_outward_search();
+      layer_anchors_.emplace(*limits_.puzzle);
+      if (!layers_.empty()) return &(query_ = {layers_.back(), 0, {}});
+      layer_anchors_->add_position(space_->decode_key(space_->get_start_key()));
+    }
     enforce_successor_limit();
     if (distance_layers_.empty()) distance_layers_.push_back({origin_});
     const DistanceLayer& distance_layer = distance_layers_.back();
@@ -233,15 +282,17 @@ std::span<const KeyWord> PathReconstruction::prepare_query() {
     } else if (layers_.empty()) {
       apply_query_result(space_->get_start_key());
     } else {
-      return distance_layer.keys;
+      return &(query_ = {layers_.back(), 0, distance_layer.keys});
     }
   }
-  return {};
+  return nullptr;
 }
 
 void PathReconstruction::record_remote_query() { ++remote_query_count_; }
 
 void PathReconstruction::apply_query_result(std::vector<KeyWord> found_keys) {
+  // Only the query for the anchors precedes an outward search.
+  if (distance_layers_.empty()) return layer_anchors_.value().add_ids(found_keys);
   DistanceLayer& distance_layer = distance_layers_.back();
   remove_duplicates(found_keys);
   distance_layer.marked_keys = intersect_keys(found_keys, distance_layer.keys, key_word_count_);

@@ -2,13 +2,15 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <stop_token>
 #include <vector>
 
 #include "base/memory_accountant.h"
-#include "engine/protocol/engine.pb.h"
+#include "engine/algorithm/anchor_set.h"
+#include "engine/protocol/layer_query.h"
 #include "search/keys/key_sorter.h"
 #include "search/moves/neighbor_scanner.h"
 
@@ -23,6 +25,9 @@ struct TraceLimits {
   std::stop_token stop_token = {};
   // If greater, it replaces max_bytes for the depths that the trace computes again.
   std::uint64_t max_local_bytes = 0;
+  // If set, an outward search is pruned beyond this many successors. It must outlive the trace.
+  const Puzzle* puzzle = nullptr;
+  std::uint64_t min_pruned_successor_count = 1 << 20;
 };
 
 // An outward search has exceeded TraceLimits::max_successor_count.
@@ -42,8 +47,10 @@ class TraceLimitError : public std::runtime_error {
 // with one query per part. The path then advances only as far as the marks are complete, but by at
 // least one move, because the smallest mark of distance 1 is kept across its parts.
 //
-// Behind a bottleneck, far more positions can surround x than the search has visited. If the depths
-// below d fit in memory, the trace then computes them again, and continues with k = 1.
+// Behind a bottleneck, far more positions can surround x than the search has visited. Their pieces
+// are then mostly on anchors that no position of depth d - k has, so the outward search omits those
+// with more such pieces than moves left. If it stays large, and the depths below d fit in memory,
+// the trace computes them again, and continues with k = 1.
 //
 // The retained depths of a weighted search lack the positions that have a delay. While the path is
 // on those, x is the position on the entrance.
@@ -54,14 +61,12 @@ class PathReconstruction {
   PathReconstruction(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state,
                      TraceLimits limits, const Reduction* reduction = nullptr);
 
-  // Returns the ascending keys to look up in get_query_layer(), or none if the trace has ended.
-  // They are valid until the next call. Throws CorruptDataError if the results admit no path,
-  // TraceLimitError, and TaskStoppedError.
-  std::span<const KeyWord> prepare_query();
-  [[nodiscard]] const wire::TraceLayer& get_query_layer() const { return layers_.back(); }
+  // Returns the next query, or null if the trace has ended. Throws CorruptDataError if the results
+  // admit no path, TraceLimitError, and TaskStoppedError.
+  const LayerQuery* prepare_query();
   // Counts a query that needs other nodes toward TraceLimits::max_successor_count.
   void record_remote_query();
-  // Takes those of the keys that the layer contains, in any order.
+  // Takes its result, in any order.
   void apply_query_result(std::vector<KeyWord> found_keys);
 
   // Returns the keys from the start to the goal. Precondition: the trace has ended.
@@ -84,7 +89,12 @@ class PathReconstruction {
   void update_reservation();
   // Fills local_depths_ unless they exceed the memory.
   void compute_local_depths();
+  void discard_outward_search();
+  [[nodiscard]] std::uint64_t count_successors() const;
+  [[nodiscard]] bool is_pruning_due() const;
   void enforce_successor_limit();
+  // Keeps those of `keys` that can reach the next retained depth in `move_count` moves.
+  void prune_keys(std::vector<KeyWord>& keys, std::uint64_t move_count) const;
   void push_distance_layer();
   void pop_distance_layer();
   // Returns the smallest of `keys` that can precede origin_ on the path, or an empty key.
@@ -112,6 +122,9 @@ class PathReconstruction {
   std::vector<std::vector<KeyWord>> whole_marks_;
   std::vector<std::vector<KeyWord>> local_depths_;  // If not empty, they replace layers_.
   std::uint64_t local_depth_bytes_ = 0;
+  std::uint64_t width_;
+  std::optional<AnchorSet> layer_anchors_;  // Of the next retained depth, or of the start.
+  LayerQuery query_;
   // Of the current outward search.
   std::uint64_t first_successor_count_ = 0;  // Of scanner_.
   std::uint64_t remote_query_count_ = 0;

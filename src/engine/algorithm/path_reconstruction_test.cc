@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/probe.h"
 #include "engine/algorithm/solution_counter.h"
 #include "puzzle/labeled_moves.h"
 #include "puzzle/position.h"
@@ -67,10 +68,15 @@ std::vector<Position> trace_positions(const SearchedPuzzle& searched, const Trac
                                       std::size_t& max_query_bytes) {
   const std::size_t word_count = searched.space->get_key_word_count();
   PathReconstruction trace(searched.space, searched.state, limits);
-  for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query()) {
-    max_query_bytes = std::max(max_query_bytes, query.size_bytes());
-    trace.apply_query_result(
-        intersect_keys(query, searched.depths[trace.get_query_layer().depth()], word_count));
+  while (const LayerQuery* const query = trace.prepare_query()) {
+    const std::span<const KeyWord> layer = searched.depths[query->layer.depth()];
+    max_query_bytes = std::max(max_query_bytes, query->keys.size() * sizeof(KeyWord));
+    AnchorSet anchors(searched.puzzle);
+    for (std::size_t index = 0; query->lists_anchors() && index < layer.size(); index += word_count)
+      anchors.add_position(searched.space->decode_key(layer.subspan(index, word_count)));
+    trace.apply_query_result(query->lists_anchors()
+                                 ? anchors.list_ids()
+                                 : intersect_keys(query->keys, layer, word_count));
   }
   const std::vector<KeyWord> keys = trace.list_solution_keys();
   std::vector<Position> positions;
@@ -152,8 +158,8 @@ class SparseTraceTest : public testing::Test {
 
 TEST_F(SparseTraceTest, TraceDividesTheNeighborsOfOnePosition) {
   PathReconstruction trace(space_, state_, {kMaxBytes});
-  for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query())
-    trace.apply_query_result(find_keys(query));
+  while (const LayerQuery* const query = trace.prepare_query())
+    trace.apply_query_result(find_keys(query->keys));
   std::vector<KeyWord> expected = space_->get_start_key();
   append_keys(expected, space_->encode_position(std::min(move_tiles({0}), move_tiles({1}))));
   append_keys(expected, space_->encode_position(move_tiles({0, 1})));
@@ -186,6 +192,24 @@ TEST(PathReconstructionTest, FindsReferenceSolutionFromLocalDepths) {
   }
 }
 
+TEST(PathReconstructionTest, PrunedTraceFindsReferenceSolution) {
+  const std::uint64_t earlier_count = get_probe_counts()["engine.prune_trace"];
+  std::size_t max_query_bytes = 0;
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    for (const std::uint64_t interval : {4, 7, 1000}) {
+      const SearchedPuzzle searched(seed, interval);
+      if (!searched.is_solvable()) break;
+      const TraceLimits limits{
+          .max_bytes = kAmpleBytes, .puzzle = &searched.puzzle, .min_pruned_successor_count = 0};
+      EXPECT_EQ(derive_solution_moves(searched.puzzle,
+                                      trace_positions(searched, limits, max_query_bytes)),
+                solve_reference(searched.puzzle).solution)
+          << "seed=" << seed << " interval=" << interval;
+    }
+  }
+  EXPECT_GT(get_probe_counts()["engine.prune_trace"], earlier_count + 50);
+}
+
 TEST(PathReconstructionTest, TracesAGoalBehindABottleneck) {
   const SearchedPuzzle searched(create_bottleneck_puzzle(), 8);
   std::size_t max_query_bytes = 0;
@@ -216,7 +240,7 @@ TEST(PathReconstructionTest, ThrowsIfTheRetainedDepthHasNoneOfTheQueriedKeys) {
   while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;
   const SearchedPuzzle searched(seed, 1);
   PathReconstruction trace(searched.space, searched.state, {kAmpleBytes});
-  ASSERT_FALSE(trace.prepare_query().empty());
+  ASSERT_NE(trace.prepare_query(), nullptr);
   trace.apply_query_result({});
   EXPECT_THROW(trace.prepare_query(), CorruptDataError);
 }

@@ -41,7 +41,8 @@ TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchS
       .memory_accountant = node.memory_accountant,
       .stop_token = std::move(stop_token),
       // These depths make runs spill, which costs less than a new search.
-      .max_local_bytes = node.tuning.trace_memory_bytes.value_or(node.memory.max_run_bytes / 2)};
+      .max_local_bytes = node.tuning.trace_memory_bytes.value_or(node.memory.max_run_bytes / 2),
+      .puzzle = &context.puzzle};
 }
 
 const Reduction* find_layer_reduction(PreparedPuzzle& puzzle, const wire::SearchState& state) {
@@ -76,10 +77,7 @@ struct TraceQueryRunner::Work {
   // Returns null after the last query.
   const LayerQuery* prepare_query() {
     if (result.solution_keys.empty()) {
-      if (const std::span<const KeyWord> keys = trace.prepare_query(); !keys.empty()) {
-        trace_query = {trace.get_query_layer(), 0, {keys.begin(), keys.end()}};
-        return &trace_query;
-      }
+      if (const LayerQuery* const lookup = trace.prepare_query()) return lookup;
       result.solution_keys = trace.list_solution_keys();
     }
     return counter ? counter->prepare_query() : nullptr;
@@ -142,7 +140,6 @@ struct TraceQueryRunner::Work {
   TaskStopper stopper;
   PathReconstruction trace;
   std::optional<SolutionCounter> counter;
-  LayerQuery trace_query;
   std::map<std::uint64_t, EntryList> whole_layers;  // This node's entries of all prefixes, by step.
   std::map<std::uint64_t, std::uint64_t> history_ids;  // Of the layers, by step.
   wire::FindKeys query;

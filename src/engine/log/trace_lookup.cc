@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/stop_scope.h"
+#include "engine/algorithm/anchor_set.h"
 #include "engine/resources/failure.h"
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
@@ -44,6 +45,26 @@ void add_goal_keys(const Representation& representation, const LayerQuery& query
   keep_smallest_keys();
 }
 
+// Precondition: the layer has single positions or matrices.
+std::vector<KeyWord> list_anchor_ids(const Representation& representation, const LayerQuery& query,
+                                     const RunSource& source, const PreparedPuzzle& puzzle) {
+  const PositionSpace& space = *puzzle.space;
+  const std::size_t word_count = space.get_key_word_count();
+  AnchorSet anchors(puzzle.puzzle);
+  const KeyVisitor add_keys = [&](std::span<const KeyWord> keys) {
+    for (; !keys.empty(); keys = keys.subspan(word_count))
+      anchors.add_position(space.decode_key(keys.first(word_count)));
+  };
+  const RunFilter accept_run = [](const PrefixInterval& /*bounds*/) { return true; };
+  source(accept_run, [&](const Run& run) {
+    if (query.layer.representation_id() != 0) return representation.visit_keys(run, 1, add_keys);
+    std::vector<KeyWord> keys;
+    decode_slice({run.chunks, run.payload}, word_count, keys);
+    add_keys(keys);
+  });
+  return anchors.list_ids();
+}
+
 }  // namespace
 
 EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, PreparedPuzzle& puzzle,
@@ -65,6 +86,8 @@ EntryList find_trace_keys(const EntryList& entries, const LayerQuery& query, Pre
         if (query.max_goal_count > 0) {
           add_goal_keys(representation, query, visit_runs, puzzle.space->get_key_word_count(),
                         found_keys);
+        } else if (query.lists_anchors()) {
+          append_keys(found_keys, list_anchor_ids(representation, query, visit_runs, puzzle));
         } else {
           std::ranges::copy(representation.find_keys(query.keys, query.layer.depth(), visit_runs),
                             std::back_inserter(found_keys));
