@@ -68,6 +68,37 @@ class MemoryTest(CommandTest):
         self.assertEqual(job["result"]["depth_histogram"], expected_histogram)
 
 
+def create_bottleneck_puzzle(corridor_length, free_width):
+    """The goal lies just behind a door that forced moves open, beside an independent 15-puzzle."""
+    width = corridor_length + 3
+    start = [["#"] * (width - free_width) + ["."] * free_width for _ in range(2)]
+    start.append(["#"] * (width - 1) + ["."])
+    start.append([".", *(f"c{index}" for index in range(corridor_length)), "D", "D"])
+    start.append(["#"] * (width - 1) + ["P"])
+    start.append(["#"] * (width - 6) + [f"q{index}" for index in range(6)])
+    start.append(["#"] * width)
+    for row in range(4):
+        tiles = [f"t{row}x{column}" if row or column else "." for column in range(4)]
+        start.append(tiles + ["#"] * (width - 4))
+    goal = [["."] * width for _ in start]
+    goal[0][width - free_width] = "P"
+    return {
+        "distinct": True,
+        "metric": "piece",
+        "start": list(map(" ".join, start)),
+        "goal": list(map(" ".join, goal)),
+    }
+
+
+class TraceTest(CommandTest):
+    def test_a_goal_behind_a_bottleneck_needs_no_new_search(self):
+        path = self.directory / "bottleneck.json"
+        path.write_text(json.dumps(create_bottleneck_puzzle(corridor_length=16, free_width=9)))
+        [job] = self.run_json("solve", path, "--solution-only", "--memory", "64MiB")
+        self.assertEqual(job["result"]["optimal_moves"], 18)
+        self.assertEqual(job["statistics"]["recoveries"], 0)
+
+
 class DiskTest(CommandTest):
     def test_a_search_that_needs_more_than_the_disk_limit_fails(self):
         path = WORKLOADS / "parking-slide-2g.toml"

@@ -48,6 +48,21 @@ TEST(TraceLimitTest, PrunesATraceWhoseEarlierDepthsExceedItsMemory) {
   }
 }
 
+TEST(TraceLimitTest, PrunedTraceAcrossNodesHasTheReferenceResult) {
+  for (const RepresentationKind kind :
+       {RepresentationKind::kPositions, RepresentationKind::kMatrices}) {
+    const std::uint64_t earlier_count = get_probe_counts()["engine.prune_trace"];
+    Scenario scenario = create_large_job_scenario(3, 1);
+    scenario.tuning.trace_memory_bytes = 256;
+    LargeJob job(scenario, get_large_job_puzzle());
+    job.submit_job(0, {.representation = kind});
+    const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+    EXPECT_EQ(outcome.statistics.recoveries, 0);
+    EXPECT_GT(get_probe_counts()["engine.prune_trace"], earlier_count);
+  }
+}
+
 // A move of several pieces rules the pruning out.
 TEST(TraceLimitTest, RetainsEveryDepthIfTheTraceExceedsItsLimit) {
   const SolvedPuzzle puzzle = create_bottleneck_job(/*can_carry=*/true);

@@ -37,7 +37,6 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   [[nodiscard]] bool has_copies(std::uint64_t step) const;
   // Returns true if some of those copies are missing, but a transfer or a write is under way.
   [[nodiscard]] bool is_copying(std::uint64_t step) const;
-  [[nodiscard]] bool has_transfers() const { return !transfers_.empty(); }
   // Returns true if this machine's own entries of the checkpoint of `step` are on a node.
   [[nodiscard]] bool is_stored_on_nodes(std::uint64_t step) const;
 

@@ -90,7 +90,6 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   [[nodiscard]] bool is_copy_deferred(const EntryKey& key) const {
     return unencoded_keys_.contains(key);
   }
-  [[nodiscard]] bool has_deferred_copies() const { return !unencoded_keys_.empty(); }
   // Returns true if a copy on a worker does not protect the entry, because this is a worker too.
   [[nodiscard]] bool needs_copy_on_node(const wire::EntryHeader& header) const;
 

@@ -415,7 +415,7 @@ wire::RoundSummary AttemptMember::collect_node_report() {
       step != 0 && !log_.has_released_checkpoint(step) && job_->copy_sender->has_copies(step)) {
     add_sum(counters, kCopiedCheckpointCounter, 1);
     add_sum(counters, kNodeCheckpointCounter, job_->copy_sender->is_stored_on_nodes(step) ? 1 : 0);
-  } else if (step != 0 && (job_->copy_sender->has_transfers() || log_.has_deferred_copies())) {
+  } else if (step != 0 && job_->copy_sender->is_copying(step)) {
     add_sum(counters, kCopyingCounter, 1);
   }
   const DiskUsage disk = environment_.file_system->get_usage();
