@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/memory_accountant.h"
-#include "engine/algorithm/anchor_set.h"
+#include "engine/protocol/anchor_set.h"
 #include "engine/protocol/layer_query.h"
 #include "search/keys/key_sorter.h"
 #include "search/moves/neighbor_scanner.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/stop_scope.h"
-#include "engine/algorithm/anchor_set.h"
+#include "engine/protocol/anchor_set.h"
 #include "engine/resources/failure.h"
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"

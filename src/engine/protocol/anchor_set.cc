@@ -1,4 +1,4 @@
-#include "engine/algorithm/anchor_set.h"
+#include "engine/protocol/anchor_set.h"
 
 #include <fmt/core.h>
 
