@@ -356,19 +356,14 @@ TEST(ReplayTest, FallbackToPositionsSavesASnapshotWithinTwoIntervals) {
 }
 
 TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {
-  // In some seeds, the first nodes have a whole recent checkpoint.
-  std::uint64_t wait_count = 0;
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    RunningJob job(create_long_job_scenario(9, seed), kLateDepth);
-    cut_all_power(job);
-    for (NodeId node_id = 0; node_id < 9; ++node_id) {
-      job.simulator.start_node(node_id);
-      job.simulator.run_for(node_id == 5 ? 15s : 0s);
-    }
-    EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.15) << "seed=" << seed;
-    wait_count += job.count_probes("engine.wait_for_holders");
-  }
-  EXPECT_GT(wait_count, 0);
+  RunningJob job(create_long_job_scenario(9, 1), kLateDepth);
+  cut_all_power(job);
+  for (const NodeId node_id : {0, 1, 2, 4, 5, 6}) job.simulator.start_node(node_id);
+  job.simulator.run_for(15s);
+  // They hold both copies of a part of the checkpoint.
+  for (const NodeId node_id : {3, 7, 8}) job.simulator.start_node(node_id);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.15);
+  EXPECT_GT(job.count_probes("engine.wait_for_holders"), 0);
 }
 
 TEST(ReplayTest, DriverWaitsForASilentNodeWhoseLossWouldCostManyDepths) {
