@@ -77,6 +77,8 @@ a killed member and a driver that was killed during a removal each cost one reco
   the commit "Look for a shortcut near the solution before a large removal".
 - **Wrong guess.** We expected the beam search to decide large removals at once. Without its unmoved piece, `tray-3-2-piece` has an
   optimum of 51 instead of 64, but the beam's best solution had 179 moves.
+- **Failed.** Half of the count's time is the lookup of neighbors in a depth of labels, so we divided each query among four threads. A lot with 12 blockers took 13.6 to 15.3 s
+  instead of 13.7 to 14.9, in three alternating runs on busy cores, and a third more CPU time. Each key locks the column automaton once per column, which takes 15% of the profile even on one thread.
 - **Open.** The count takes about 20 µs per position on an optimal solution, on one thread, and mostly for lookups of neighbors. A lot with k
   independent blockers has 3^k such positions. Matrices spend most of their hashing on decoding lines, which each depth repeats.
 
