@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -57,6 +58,12 @@ std::vector<std::filesystem::path> list_links_with_logs(const std::filesystem::p
            std::filesystem::equivalent(log_path, target_log_path, error);
   });
   return link_paths;
+}
+
+// True if the file was deleted, or its file system has failed.
+bool is_file_lost(const FileDescriptor& file) {
+  struct stat status{};
+  return ::stat(file.get_descriptor_path().c_str(), &status) != 0 || status.st_nlink == 0;
 }
 
 // The files that moves of a database have left behind, and the records in them.
@@ -162,6 +169,7 @@ class SqliteRecordStore final : public RecordStore {
     if (!connection_) return;
     try {
       connection_->monitor.prepare_close();
+      update_database_stamp();
     } catch (const std::runtime_error& error) {
       spdlog::error("job store {} is not closed cleanly: {}", path_.string(), error.what());
     }
@@ -175,7 +183,7 @@ class SqliteRecordStore final : public RecordStore {
     });
     // The metadata detects a loss of jobs. The catch-up alone restores a lost claim.
     if (std::ranges::all_of(records, is_claim_record)) return;
-    connection.metadata = {records.back().id, records.back().version};
+    connection.metadata = {records.back().id, records.back().version, read_database_stamp()};
     write_store_metadata(path_, connection.metadata);
   }
 
@@ -228,7 +236,7 @@ class SqliteRecordStore final : public RecordStore {
     connection.monitor.scrub_files();
     verify_set_aside_files();
     if (note_) note_->refresh_bytes();
-    if (read_store_metadata(path_) == connection.metadata) return;
+    if (read_store_metadata(path_) == connection.metadata) return update_database_stamp();
     verify_files();
     spdlog::warn("{} was deleted or changed, and is written again",
                  get_metadata_path(path_).string());
@@ -240,6 +248,9 @@ class SqliteRecordStore final : public RecordStore {
     if (connection_) unlinked_files_ = connection_->monitor.take_unlinked_files(path_);
     connection_.reset();
     restore_directory_();
+    // The directory of a link's target returns if it was only moved or unmounted.
+    if (unlinked_files_.database && is_file_lost(*unlinked_files_.database))
+      create_private_directory(absolute(path_).parent_path());
     open_connection(/*was_opened=*/true);
   }
 
@@ -277,6 +288,25 @@ class SqliteRecordStore final : public RecordStore {
     std::error_code error;
     return unlinked_files_.database &&
            !equivalent(unlinked_files_.database->get_descriptor_path(), path_, error);
+  }
+
+  ChangeStamp read_database_stamp() {
+    const ChangeStamp stamp = read_change_stamp(path_);
+    get_connection().monitor.verify_stamps();  // No other program's write has preceded it.
+    return stamp;
+  }
+
+  void update_database_stamp() {
+    StoreMetadata metadata = get_connection().metadata;
+    metadata.database_stamp = read_database_stamp();
+    if (metadata == get_connection().metadata) return;
+    try {
+      write_store_metadata(path_, metadata);
+      get_connection().metadata = metadata;
+    } catch (const StorageError& error) {
+      // An outdated stamp only makes the next open wait for any writer.
+      spdlog::debug("cannot update the stamp of {}: {}", path_.string(), error.what());
+    }
   }
 
   void verify_set_aside_files() const {
@@ -382,7 +412,8 @@ bool appears_to_have_jobs(const std::filesystem::path& path) try {
   // Far above a store that has only boot records. A restored jobs.db can lack its metadata.
   constexpr off_t kMaxEmptyStoreSize = off_t{256} << 10;
   const std::filesystem::path database_path = resolve_database_path(path);
-  return read_store_metadata(database_path).value_or(StoreMetadata{}) != StoreMetadata{} ||
+  return read_store_metadata(database_path).value_or(StoreMetadata{}).last_written_version !=
+             RecordVersion{} ||
          StoreFileMonitor::read_stamp(database_path).size > kMaxEmptyStoreSize;
 } catch (const std::runtime_error&) {
   return false;  // Opening the store reports it.

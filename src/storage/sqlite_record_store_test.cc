@@ -852,6 +852,22 @@ TEST_F(SqliteRecordStoreTest, WaitsUntilAnotherProgramHasRestoredAFile) {
   }
 }
 
+TEST_F(SqliteRecordStoreTest, OpensBesideAWriterUntilThatChangesTheDatabase) {
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(0, 50));
+  const FileDescriptor idle_file(path_, O_RDWR);
+  store->reopen_files();
+  store->write_records(create_records(50, 50));
+  store.reset();
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 100);
+
+  // This is the start of a restore in place, whose first page is equal.
+  const ChangeStamp stamp = read_change_stamp(path_);
+  while (read_change_stamp(path_) == stamp) idle_file.write_bytes(0, idle_file.read_bytes(0, 4096));
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("is writing")));
+}
+
 TEST_F(SqliteRecordStoreTest, AbortsASalvageDuringWhichTheDatabaseIsRestored) {
   open_sqlite_record_store(path_)->write_records(create_records(0, 50));
   std::filesystem::rename(path_, get_path(".backup"));
@@ -1151,9 +1167,19 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingForAnObsoleteLogBesideASymbolicLink
   std::filesystem::create_symlink(get_path(".moved"), path_);
   open_sqlite_record_store(path_)->write_replica_state("marked");
   store = open_sqlite_record_store(path_);
-  EXPECT_FALSE(store->has_corrupt_files());
+  EXPECT_FALSE(has_file(get_path(".moved.corrupt")));
+  EXPECT_TRUE(store->has_corrupt_files()) << "the log that was set aside can hold deleted jobs";
   EXPECT_EQ(list_rows(*store).size(), 50);
   EXPECT_EQ(store->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, RecreatesTheDeletedDirectoryOfALinkedStore) {
+  const std::filesystem::path directory = crash_linked_store().parent_path();
+  const auto store = open_sqlite_record_store(path_);
+  std::filesystem::remove_all(directory);
+  store->reopen_files();
+  EXPECT_EQ(list_rows(*store).size(), 51);
+  EXPECT_TRUE(std::filesystem::exists(path_));
 }
 
 TEST_F(SqliteRecordStoreTest, DoesNotRecreateTheDirectoryOfALinkedStore) {

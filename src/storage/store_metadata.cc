@@ -1,9 +1,10 @@
 #include "storage/store_metadata.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
-#include <array>
 #include <boost/endian/arithmetic.hpp>
+#include <cerrno>
 #include <cstddef>
 #include <cstring>
 #include <string_view>
@@ -25,7 +26,9 @@ struct EncodedMetadata {
     return compute_crc32c(get_bytes().substr(0, sizeof(*this) - sizeof(checksum)));
   }
 
-  std::array<std::uint8_t, 16> unused;  // Zeros; release 0.4.1 wrote the file identity.
+  boost::endian::big_uint64_t inode;
+  boost::endian::big_int64_t
+      change_time_ns;  // Release 0.4.1 wrote the birth time, and 0.5.0 zeros.
   JobId id;
   std::uint8_t state;  // With the claim_version above kStateBitCount.
   boost::endian::big_uint32_t generation;
@@ -40,6 +43,13 @@ std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
   return path.string() + "-meta";
 }
 
+ChangeStamp read_change_stamp(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR)
+    throw_storage_error("stat", path, errno);
+  return {status.st_ino, (status.st_ctim.tv_sec * 1'000'000'000) + status.st_ctim.tv_nsec};
+}
+
 std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path) {
   if (!has_file(get_metadata_path(path))) return std::nullopt;
   const FileDescriptor file(get_metadata_path(path), O_RDONLY);
@@ -51,12 +61,14 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
   return StoreMetadata{encoded.id,
                        {static_cast<std::uint8_t>(encoded.state >> kStateBitCount),
                         static_cast<RecordState>(encoded.state % (1 << kStateBitCount)),
-                        encoded.generation, encoded.digest}};
+                        encoded.generation, encoded.digest},
+                       {encoded.inode, encoded.change_time_ns}};
 }
 
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata) {
   const RecordVersion& version = metadata.last_written_version;
-  EncodedMetadata encoded{{},
+  EncodedMetadata encoded{metadata.database_stamp.inode,
+                          metadata.database_stamp.change_time_ns,
                           metadata.last_written_id,
                           static_cast<std::uint8_t>(version.claim_version << kStateBitCount |
                                                     static_cast<int>(version.state)),

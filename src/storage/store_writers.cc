@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/unique_descriptor.h"
 #include "storage/sqlite_log.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 namespace {
@@ -38,11 +39,18 @@ bool has_file_writer(const std::filesystem::path& path, std::chrono::seconds min
          write_time < current_time + min_idle_time;
 }
 
+// True if no other program has changed the database since its node wrote it.
+bool is_database_unchanged(const std::filesystem::path& path) {
+  const std::optional<StoreMetadata> metadata = read_store_metadata(path);
+  return metadata && metadata->database_stamp == read_change_stamp(path);
+}
+
 }  // namespace
 
 void verify_no_store_writer(const std::filesystem::path& path, std::chrono::seconds min_idle_time) {
   for (const std::filesystem::path& file_path : {path, sqlite::get_log_path(path)}) {
-    if (has_file_writer(file_path, min_idle_time)) {
+    if (has_file_writer(file_path, min_idle_time) &&
+        (file_path != path || !is_database_unchanged(path))) {
       throw StorageError("another program has locked or is writing " + file_path.string());
     }
   }
