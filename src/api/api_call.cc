@@ -28,7 +28,8 @@ MemoryRequest create_memory_request(const ApiCallPointer& call, std::size_t byte
 ApiError convert_service_error(const ServiceError& error) {
   // Indexed by ServiceErrorCode.
   constexpr std::array kCodes{ErrorCode::kInvalidRequest, ErrorCode::kNotFound,
-                              ErrorCode::kQueueFull, ErrorCode::kUnavailable, ErrorCode::kDeleted};
+                              ErrorCode::kQueueFull,      ErrorCode::kUnavailable,
+                              ErrorCode::kDeleted,        ErrorCode::kInsufficientMemory};
   return {kCodes.at(static_cast<std::size_t>(error.code)), error.message};
 }
 

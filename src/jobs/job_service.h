@@ -27,18 +27,19 @@ inline constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 inline constexpr std::size_t kMaxPageSize = 500;
 
 enum class ServiceErrorCode : std::uint8_t {
-  kInvalidArgument,  // HTTP 400.
-  kNotFound,         // HTTP 404: a majority has no record of the job.
-  kQueueFull,        // HTTP 429.
-  kUnavailable,      // HTTP 503: no majority answered. A write may still take effect.
-  kDeleted,          // HTTP 410.
+  kInvalidArgument,     // HTTP 400.
+  kNotFound,            // HTTP 404: a majority has no record of the job.
+  kQueueFull,           // HTTP 429.
+  kUnavailable,         // HTTP 503: no majority answered. A write may still take effect.
+  kDeleted,             // HTTP 410.
+  kInsufficientMemory,  // HTTP 503: a node could not hold further jobs.
 };
 
 struct ServiceError {
   ServiceErrorCode code = ServiceErrorCode::kUnavailable;
   std::string message;
   // Each says how a refused submit_jobs can succeed at once, unless it is empty or 0.
-  std::vector<std::size_t> refused_indices{};  // Ascending. The queue has room for the others.
+  std::vector<std::size_t> refused_indices{};  // Ascending. There is room for the others.
   std::size_t required_result_bytes = 0;       // The max_result_bytes that the first one needs.
 };
 

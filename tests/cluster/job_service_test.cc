@@ -239,6 +239,25 @@ TEST(JobServiceTest, RefusesABatchBeyondTheQueueLimits) {
   EXPECT_EQ(cluster.get_service(0).get_metrics().unfinished_job_count, 0);
 }
 
+TEST(JobServiceTest, RefusesOnlyNewJobsOnceTheIndexFillsTheSmallestNode) {
+  TestCluster cluster(3);
+  const JobSubmission known_submission{"name", "small", "key", {}};
+  const std::string id = get_value(cluster.submit_jobs(0, {known_submission})).at(0).id;
+  ASSERT_EQ(get_error(cluster.submit_jobs(0, create_pack("small", 1000))), std::nullopt);
+  cluster.simulator.run_for(10s);
+  std::uint64_t& memory_bytes = cluster.simulator.get_environment(2).memory_limit_bytes;
+  const std::uint64_t original_bytes = std::exchange(memory_bytes, 100'000);
+  cluster.simulator.run_for(3s);
+  const JobSubmission new_submission{"name", "small", "other key", {}};
+  const auto result = cluster.submit_jobs(0, {known_submission, new_submission});
+  ASSERT_EQ(get_error(result), ServiceErrorCode::kInsufficientMemory);
+  EXPECT_EQ(std::get<ServiceError>(result).refused_indices, std::vector<std::size_t>{1});
+  EXPECT_EQ(get_value(cluster.submit_jobs(1, {known_submission})).at(0).id, id);
+  memory_bytes = original_bytes;
+  cluster.simulator.run_for(3s);
+  EXPECT_EQ(get_error(cluster.submit_jobs(0, {new_submission})), std::nullopt);
+}
+
 TEST(JobServiceTest, LimitsTheQueueToAQuarterOfTheMemoryOfTheSmallestNode) {
   TestCluster cluster(3);
   cluster.simulator.get_environment(2).memory_limit_bytes = std::size_t{64} << 20;

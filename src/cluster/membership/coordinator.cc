@@ -51,7 +51,7 @@ void Coordinator::handle_configuration_change() {
   };
   std::erase_if(observations_, is_removed);
   std::erase_if(contacts_, is_removed);
-  std::erase_if(queue_limits_, is_removed);
+  std::erase_if(memory_limits_, is_removed);
   for (const NodeId id : configuration.get_node_ids()) {
     observations_.try_emplace(id, Observation{.sequence = sequence_});
     contacts_.try_emplace(id, Contact{.time = environment_.clock->get_time()});
@@ -138,8 +138,8 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   heartbeat.set_epoch(environment_.configuration->get_epoch());
   heartbeat.set_useful_machine_count(useful_machine_count_);
   heartbeat.set_backoff_ms(environment_.peer_health->get_backoff() / milliseconds(1));
-  if (!queue_limits_.empty())
-    heartbeat.set_max_queued_bytes(std::ranges::min(std::views::values(queue_limits_)));
+  if (!memory_limits_.empty())
+    heartbeat.set_min_memory_bytes(std::ranges::min(std::views::values(memory_limits_)));
   if (std::exchange(sends_capacities_, false)) {
     heartbeat.mutable_capacities()->Assign(capacities_.begin(), capacities_.end());
     sent_capacity_sum_ = std::reduce(capacities_.begin(), capacities_.end());
@@ -201,7 +201,7 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
     if (round.configuration->is_quorum(round.follower_ids)) majority_sequence_ = round.sequence;
   }
   if (environment_.configuration->contains(node)) {
-    queue_limits_[node] = message.max_queued_bytes();
+    memory_limits_[node] = message.memory_bytes();
     sends_capacities_ |=
         std::exchange(capacities_[node], message.capacity_bytes()) != message.capacity_bytes() ||
         message.capacity_sum() != sent_capacity_sum_;

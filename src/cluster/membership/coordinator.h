@@ -125,7 +125,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   std::uint64_t roster_id_;
   bool sends_roster_ = true;
   std::uint32_t useful_machine_count_ = 0;
-  std::map<NodeId, std::uint64_t> queue_limits_;  // The last max_queued_bytes of each node.
+  std::map<NodeId, std::uint64_t> memory_limits_;  // The last memory_bytes of each node.
   // For Heartbeat.capacities. A node's own report replaces what others know of it.
   std::vector<std::uint64_t> capacities_ =
       std::vector<std::uint64_t>(environment_.configuration->get_next_node_id());

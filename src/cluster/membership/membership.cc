@@ -32,10 +32,6 @@ wire::MembershipReply parse_reply(const GatherReply& reply) {
 }
 
 // Whole mebibytes keep the replies of similar nodes equal, so that a gather combines them.
-std::uint64_t compute_queue_limit(const Environment& environment) {
-  return std::min<std::uint64_t>(kMaxQueuedBytes, environment.memory_limit_bytes / 4 >> 20 << 20);
-}
-
 // Adopts the coordinator's backoff, and reports a clearly greater one. The replies of the other
 // nodes stay equal.
 void exchange_backoff(PeerHealth& health, const wire::Heartbeat& heartbeat,
@@ -112,8 +108,8 @@ void Membership::announce_readiness() {
   if (is_full_mesh(environment_)) request_heartbeat();
 }
 
-std::uint64_t Membership::get_max_queued_bytes() const {
-  return std::min(max_queued_bytes_, compute_queue_limit(environment_));
+std::uint64_t Membership::get_min_memory_bytes() const {
+  return std::min(min_memory_bytes_, environment_.memory_limit_bytes);
 }
 
 bool Membership::has_heard_coordinator(Duration period) const {
@@ -186,7 +182,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   reply.set_is_opening_store(listener_.is_opening_store && listener_.is_opening_store());
   reply.set_is_coordinator(coordinator_ != nullptr);
   reply.set_term(max_term_);
-  reply.set_max_queued_bytes(compute_queue_limit(environment_));
+  reply.set_memory_bytes(environment_.memory_limit_bytes);
   reply.set_capacity_bytes(environment_.memory_accountant.get_capacity_bytes());
   reply.set_capacity_sum(std::reduce(capacities_.begin(), capacities_.end()));
   const auto& announced = request.heartbeat().capacities();
@@ -222,7 +218,7 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
   schedule_campaign(kElectionTimeout);
 
   useful_machine_count_ = heartbeat.useful_machine_count();
-  if (heartbeat.max_queued_bytes() > 0) max_queued_bytes_ = heartbeat.max_queued_bytes();
+  if (heartbeat.min_memory_bytes() > 0) min_memory_bytes_ = heartbeat.min_memory_bytes();
   for (int node = 0; node < std::min<int>(heartbeat.capacities_size(), std::ssize(capacities_));
        ++node) {
     if (heartbeat.capacities(node) > 0) capacities_[node] = heartbeat.capacities(node);

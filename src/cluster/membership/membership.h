@@ -72,8 +72,8 @@ class Membership {
   void ping_nodes(std::vector<NodeId> nodes, Duration timeout,
                   std::function<void(std::map<NodeId, BootId>)> callback);
 
-  // Returns the bytes of unfinished jobs that the node with the least memory can hold.
-  [[nodiscard]] std::uint64_t get_max_queued_bytes() const;
+  // Returns the lowest memory limit of any node, as far as it is known.
+  [[nodiscard]] std::uint64_t get_min_memory_bytes() const;
   // Returns the last known memory capacity of each node ID, live or not, or 0 if there is none.
   [[nodiscard]] const std::vector<std::uint64_t>& get_capacities() const { return capacities_; }
   // Takes the capacities that are unknown from those of an earlier process.
@@ -114,7 +114,7 @@ class Membership {
   std::set<NodeId> opening_node_ids_;
   std::uint64_t roster_id_ = 0;
   std::uint32_t useful_machine_count_ = 0;
-  std::uint64_t max_queued_bytes_ = kMaxQueuedBytes;  // From the heartbeats.
+  std::uint64_t min_memory_bytes_ = UINT64_MAX;  // From the heartbeats.
   std::vector<std::uint64_t> capacities_ =
       std::vector<std::uint64_t>(environment_.configuration->get_next_node_id());
   std::map<NodeId, TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.

@@ -241,6 +241,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
   const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
   const std::size_t queued_bytes = assignments_.get_byte_count() + claiming_byte_count_;
   const std::size_t max_byte_count = assignments_.get_max_byte_count();
+  const bool is_index_full = assignments_.get_spare_byte_count() == 0;
   const std::size_t block_size =
       std::clamp<std::size_t>(batch->submissions.size() / drivers.size(), 1, kMaxJobsPerBlock);
   std::vector<std::size_t> refused_indices;
@@ -251,6 +252,11 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
     // An ended record that has arrived here but is synced nowhere yet would read as absent.
     if (assignment != nullptr || is_ended_state(context_.replica.get_stored_version(id).state) ||
         !new_ids.insert(id).second) {
+      continue;
+    }
+    if (is_index_full) {
+      refused_indices.push_back(index);
+      new_ids.erase(id);
       continue;
     }
     new_records.push_back(
@@ -266,6 +272,11 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
       ++job_count;
       byte_count += job_bytes;
     }
+  }
+  if (!refused_indices.empty() && is_index_full) {
+    ServiceError error = assignments_.create_memory_error();
+    error.refused_indices = std::move(refused_indices);
+    return batch->callback(std::move(error));
   }
   if (!refused_indices.empty()) {
     return batch->callback(ServiceError{

@@ -56,6 +56,27 @@ std::size_t estimate_queued_bytes(const StoredRecord& record) {
   return record.bytes.size() + kIndexEntryBytes;
 }
 
+std::size_t Assignments::get_max_byte_count() const {
+  const std::size_t share_bytes = membership_.get_min_memory_bytes() / 4 >> 20 << 20;
+  return std::min({kMaxQueuedBytes, share_bytes, get_spare_byte_count()});
+}
+
+std::size_t Assignments::get_spare_byte_count() const {
+  // For the process itself, its requests and small searches.
+  constexpr std::size_t kMinOtherBytes = std::size_t{32} << 20;
+  const std::size_t memory_bytes = membership_.get_min_memory_bytes();
+  const std::size_t other_bytes = std::min(memory_bytes / 2, kMinOtherBytes + (memory_bytes / 8));
+  const std::size_t job_bytes = memory_bytes - other_bytes;
+  return job_bytes - std::min(job_bytes, context_.replica.get_index().get_byte_count());
+}
+
+ServiceError Assignments::create_memory_error() const {
+  return {ServiceErrorCode::kInsufficientMemory,
+          fmt::format("the {} jobs fill the smallest node's --memory of {} MiB; raise it",
+                      get_spare_byte_count() == 0 ? "stored" : "stored and unfinished",
+                      membership_.get_min_memory_bytes() >> 20)};
+}
+
 void Assignments::observe_record(const Record& record) {
   if (const auto found = assignments_.find(record->id); found != assignments_.end()) {
     const Assignment& previous = found->second;

@@ -47,9 +47,12 @@ class Assignments {
   // Returns the sum of estimate_queued_bytes over the jobs.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Submissions are refused beyond this get_byte_count().
-  [[nodiscard]] std::size_t get_max_byte_count() const {
-    return membership_.get_max_queued_bytes();
-  }
+  [[nodiscard]] std::size_t get_max_byte_count() const;
+  // Returns what the index of all records leaves of the smallest node's memory for jobs. The
+  // unfinished jobs must fit into it. If it is 0, no job can be added.
+  [[nodiscard]] std::size_t get_spare_byte_count() const;
+  // Returns the error for jobs that exceed get_spare_byte_count().
+  [[nodiscard]] ServiceError create_memory_error() const;
 
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.
