@@ -14,5 +14,6 @@ restart the node. The `cluster` commands already signal only a process that has 
 **Rejected.** `env --block-signal=HUP` in `ExecStart`: `env` has the same window while it is loaded.
 
 **Still open** for a plain `kill`. No code of the program runs during `execve` and dynamic linking, so a signal in that time still ends it: `tests/known_bugs/reload_during_exec.py`. Only the sender or the parent process can avoid that.
+Static linking would only shorten the window, because the default action already applies between `fork` and `execve`. The unit now restarts a node that ends so.
 
 **Tests.** The two `defers_an_early_reload` tests and `test_reload_of_the_service_waits_for_the_signal_handler` in `tests/cli/node_start_test.py`.

@@ -21,6 +21,8 @@ lone analysis. That part was undone.
 store, therefore exceeds a node below 300 MiB, even at its start: `known_bug_large_reply_memory`. A fix must stream records from the store.
 A page reserves only its usual size, however large its first job is.
 
+Refusing such a page was considered again, and rejected: one old job would then fail every list and every backup.
+
 **Tests.** `peak_memory_test`: `test_long_solution_fits_beside_a_search` and `test_page_with_a_result_of_65_mebibytes_takes_few_copies`;
 `bulk_reply_test`: `test_unread_large_job_delays_no_list_or_export`;
 `JobRecordTest.SolutionHasTheBytesOfAMessageAndMustParse`.

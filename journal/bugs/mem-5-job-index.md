@@ -10,8 +10,19 @@
 
 **Rejected.** Truncating every long name. A testing model showed that a name filter then timed out on 150,000 jobs, although the node had the memory. A request now also returns an empty page with a cursor after it has skipped 20 pages. Charging the index to the memory accountant: the memory monitor had already charged it during the load, and both together shut out all requests.
 
-**What remains.** Jobs are never deleted, so enough of them exceed any limit. Refusing submissions at that point would stop a cluster that works. Dropping all names from the index would only double the number of jobs that fit; a fix needs an index on disk, which every synchronous lookup of a version would have to wait for.
-
 **Cost.** A name filter reads every record with a truncated name.
 
 **Tests.** `RecordIndexTest.KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter`; `KeepsWholeNamesWithinItsLimit`; `tests/cli/job_index_test.py`.
+
+## Enough jobs exceeded any limit
+
+**Symptom.** 170,000 jobs with names of 128 bytes took a node beyond 64 MiB.
+
+**Fix.** The heartbeats carry the smallest node's memory. Once the index takes half of that, or all but an eighth and 32 MiB if that is more, a new job gets 503 with
+`insufficient_memory`. Until then, the queue gets at most the remainder. Reads, repeated keys, cancels and deletions continue. 400,000 submissions now peak at 61 MiB.
+
+**Rejected.** Dropping all names from the index would only double the number of jobs that fit. Every synchronous lookup of a version would have to wait for an index on disk.
+
+**Cost.** A full cluster needs a larger `--memory`, since a deletion keeps its entries. A node that is started with less memory than its store needs still exceeds it.
+
+**Test.** `JobServiceTest.RefusesOnlyNewJobsOnceTheIndexFillsTheSmallestNode`.

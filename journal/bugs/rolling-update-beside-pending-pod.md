@@ -21,3 +21,14 @@ rolled back, and nothing else knows what the node has acknowledged.
 - If one fixed set must vouch, the keyring's note is such a second witness, and has to be erased. Then a stop of all processes needs all nodes again.
 
 It would be safe only where there is no keyring, and only for a planned stop, which the manifests now avoid.
+
+**Why no rule for a clean stop is both safe and free.** Let node 2 be dead, and node 1 stop cleanly and reboot beside node 0. Compare:
+
+1. Nothing else has happened.
+2. Node 0 was cut off meanwhile. Node 1 restarted without a reboot, node 2 returned, and the two confirmed a job. Then node 2 died, and node 1 rebooted on a snapshot from its clean stop.
+
+Nodes 0 and 1 hold the same bytes in both cases, whatever node 1 wrote or told node 0 at its stop. Serving in the first case thus answers 404 in the second.
+The only way out is to forbid the restart in the second case: node 1 must give up its note when it stops, and then depends on node 0 alone. That trades
+this outage for another, in which nodes 1 and 2 can no longer start without node 0, and a stop cannot know which of the two will follow. It was not built.
+
+**Test.** `CatchUpTest.RebootBesideADeadNodeNeedsNoOperator`, an expected failure.

@@ -17,6 +17,6 @@
 | A node with 128 MiB answered 503 for a result of 2 MB, and `solve` gave up its pack after 2 minutes. | The estimate was 26 times the stored size, which suits short labels only, and the encoder copied the solution three times more than it had to. The client took the 503 for an outage. | The estimate counts the moves. One such request at a time may use 20 MiB of the memory for fixed buffers. Beyond that, the error is `insufficient_memory`; it fails only its entry, and the client asks each node once. |
 | `import` left out a result above 62 MiB. A single node of 0.4.0 stores and exports one, and three nodes do up to 64 MiB. | Such a record may not fit into a message. | The importing node stores each label once, and an export expands it again. An import refuses the short form, because it reserves memory by the size of its text. The limit is now 500 MiB. |
 
-A node with 64 MiB returns about 30,000 moves with the longest labels, or 100,000 with short ones. Longer solutions need a larger node: the expected failure `known_bug_long_solution_reply` has 64,770 moves.
+A node with 64 MiB then returned about 30,000 moves with the longest labels; see [long solutions](long-solution-memory.md).
 
 **Tests.** `request_isolation_test` reads and reuses such a result, and `cli_failover` checks the client. `cli_backup` restores a result of 65 MiB. `cli_backup` starts the data directories on which 0.4.0 aborted, and checks the label limit. `ResultReuseTest.ResultThatIsTooLargeFailsItsJob`.

@@ -80,12 +80,8 @@ void JobImport::plan_pass(const OperationPointer& operation,
   } catch (const InputError& error) {
     return reject_import(operation, error.what());
   }
-  std::size_t queued_bytes = assignments_.get_byte_count();
-  for (const Record& record : operation->first_records) {
-    if (!is_ended_state(record->version.state)) queued_bytes += estimate_queued_bytes(*record);
-    if (queued_bytes >= assignments_.get_spare_byte_count())
-      return operation->callback(assignments_.create_memory_error());
-  }
+  if (std::optional<ServiceError> error = assignments_.check_import(operation->first_records))
+    return operation->callback(std::move(*error));
   if (!operation->results.empty()) return check_nodes(operation);
   if (!operation->first_records.empty() || !operation->other_records.empty())
     return claim_first_records(operation);

@@ -53,7 +53,8 @@ std::pair<std::vector<ListKey>, std::vector<Record>> select_records(
 
 // A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
 // have spare capacity. One job at a time is also a parsed record. Most of that is a constant per
-// move, so long labels take less.
+// move and per label in `with`. A byte of a label takes only four: in the record, in the Job, and
+// twice as JSON.
 ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t max_bytes) const {
   constexpr std::size_t kFixedBytes = 2048;
   constexpr std::size_t kParsedBytesPerStoredByte = 10;
@@ -65,17 +66,19 @@ ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t 
   for (const JobId& id : ids) {
     std::size_t puzzle_bytes = index.get_puzzle_size(id);
     std::size_t other_bytes = index.get_record_size(id) - puzzle_bytes;
-    std::size_t move_count = index.get_move_count(id);
+    JobId result_id = id;
     if (!is_final_state(index.get_version(id).state)) {
       const JobId solution_id = compute_solution_record_id(id);
       // Its copy of the puzzle is read, but not decoded.
       puzzle_bytes += index.get_puzzle_size(solution_id) / 2;
       other_bytes += index.get_record_size(solution_id) - index.get_puzzle_size(solution_id);
-      move_count = index.get_move_count(solution_id);
+      result_id = solution_id;
     }
-    if (move_count > 0)
-      other_bytes =
-          std::min(other_bytes, (other_bytes / 3) + (8 * move_count) + kMaxStatisticsBytes);
+    if (const std::size_t move_count = index.get_move_count(result_id); move_count > 0) {
+      other_bytes = std::min(other_bytes, (other_bytes / 6) + (6 * move_count) +
+                                              (3 * index.get_companion_count(result_id)) +
+                                              kMaxStatisticsBytes);
+    }
     const std::size_t new_parsed_bytes =
         std::max(parsed_bytes, other_bytes * kParsedBytesPerStoredByte);
     const std::size_t job_bytes = kFixedBytes + (puzzle_bytes * kPuzzleCopyCount) +

@@ -57,6 +57,7 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
   const stored::Result& result = fields.outcome().result();
   const bool is_parsed = visit_moves(result.solution(), [&](const stored::Move& move) {
     if (move.piece_source() != 0) summary.omitted_bytes += move.piece().size();
+    summary.companion_count += move.with().size();
   });
   if (!is_parsed) throw CorruptDataError("the solution of a job record is not valid protobuf");
   if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;

@@ -61,6 +61,7 @@ struct JobSummary {
   std::size_t omitted_bytes = 0;         // Of the labels that compact_record has removed.
   std::size_t omitted_puzzle_bytes = 0;  // Estimated, if the puzzle has the compact form.
   std::string owner{};
+  std::size_t companion_count = 0;  // Of the labels in `with`, over all moves of the solution.
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.

@@ -22,13 +22,15 @@ const std::string& get_piece_label(const Puzzle& puzzle, const RuleTable& rules,
 
 }  // namespace
 
-std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves) {
+void visit_move_positions(const Puzzle& puzzle, std::span<const Move> moves,
+                          const std::function<void(const PieceAnchors&)>& on_position) {
   const std::vector<PieceView> pieces = list_pieces(puzzle);
   ScalarGenerator generator(puzzle);
-  std::vector<PieceAnchors> history{get_start_position(puzzle)};
+  PieceAnchors anchors = get_start_position(puzzle);
+  on_position(anchors);
   for (const Move& move : moves) {
     const auto make_error = [&](std::string_view cause) {
-      return InputError(fmt::format("move {} (piece {}, path {}): {}", history.size(),
+      return InputError(fmt::format("move {} (piece {}, path {}): {}", &move - moves.data() + 1,
                                     quote_text(move.piece), quote_text(move.path), cause));
     };
     std::vector<PieceIndex> members;
@@ -41,11 +43,16 @@ std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Mov
     };
     add_member(move.piece);
     std::ranges::for_each(move.with, add_member);
-    PieceAnchors anchors = history.back();
     if (const auto cause = generator.follow_path(anchors, members, move.path))
       throw make_error(*cause);
-    history.push_back(std::move(anchors));
+    on_position(anchors);
   }
+}
+
+std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves) {
+  std::vector<PieceAnchors> history;
+  visit_move_positions(puzzle, moves,
+                       [&](const PieceAnchors& anchors) { history.push_back(anchors); });
   return history;
 }
 
@@ -63,15 +70,6 @@ Move derive_move(const Puzzle& puzzle, ScalarGenerator& generator, PieceAnchors&
     move.with.push_back(get_piece_label(puzzle, generator.get_rules(), index));
   for (const PieceIndex index : members) anchors[index] += distance;
   return move;
-}
-
-std::vector<Move> derive_solution_moves(const Puzzle& puzzle, std::span<const Position> positions) {
-  ScalarGenerator generator(puzzle);
-  PieceAnchors anchors = positions.front();
-  std::vector<Move> moves;
-  for (const Position& position : positions.subspan(1))
-    moves.push_back(derive_move(puzzle, generator, anchors, position));
-  return moves;
 }
 
 }  // namespace neroli

@@ -78,14 +78,17 @@ void check_solution(const Puzzle& puzzle, const PuzzleResult& result, Violations
                                      *result.optimal_moves));
   }
   try {
-    const std::vector<PieceAnchors> history = replay_moves(puzzle, moves);
-    const auto first_goal = std::ranges::find_if(
-        history, [&](const PieceAnchors& anchors) { return is_goal_position(puzzle, anchors); });
-    if (first_goal == history.end()) {
+    std::size_t move_count = 0;
+    std::optional<std::size_t> goal_move_count;
+    visit_move_positions(puzzle, moves, [&](const PieceAnchors& anchors) {
+      if (!goal_move_count && is_goal_position(puzzle, anchors)) goal_move_count = move_count;
+      ++move_count;
+    });
+    if (!goal_move_count) {
       violations.emplace_back("solution does not end at a goal position");
-    } else if (first_goal + 1 != history.end()) {
+    } else if (*goal_move_count != moves.size()) {
       violations.push_back(fmt::format("solution reaches a goal position after {} of its {} moves",
-                                       first_goal - history.begin(), moves.size()));
+                                       *goal_move_count, moves.size()));
     }
   } catch (const InputError& error) {
     violations.push_back(fmt::format("solution: {}", error.what()));

@@ -11,8 +11,17 @@ import hashlib
 import json
 import lzma
 import shutil
+import tomllib
 
-from support import HUARONG_DAO, NODE_RESOURCES, PARKING, REPOSITORY, CommandTest, run_tests
+from support import (
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    NODE_RESOURCES,
+    PARKING,
+    REPOSITORY,
+    CommandTest,
+    run_tests,
+)
 from upgrade_test import NONCE_PATTERN
 
 FIXTURE = REPOSITORY / "tests" / "fixtures" / "records-0.4.0.tar.xz"
@@ -49,6 +58,21 @@ class BackupTest(CommandTest):
         searched = self.solve_puzzle(HUARONG_DAO)
         self.assertFalse(searched["from_stored_result"])
         self.assertEqual(self.solve_puzzle(HUARONG_DAO)["source_job_id"], searched["id"])
+
+    def test_queue_that_exceeds_the_memory_keeps_back_no_result(self):
+        config = self.start_cluster("large", 1, ("--threads", 1, "--memory", "1GiB"))
+        self.run_neroli("solve", *[PARKING] * 100, "--config", config)
+        pack = [tomllib.loads(LARGE_PUZZLE.read_text())] * 1000
+        for _ in range(15):
+            pack_path = self.write_file("pack.json", json.dumps(pack))
+            self.run_neroli("submit", pack_path, "--config", config)
+        self.run_neroli("export", "backup.json", "--config", config)
+        self.run_neroli("cluster", "down", "--dir", "large")
+        config = self.start_cluster("small", 1, ("--threads", 1, "--memory", "64MiB"))
+        self.environment["NEROLI_CONFIG"] = str(config)
+        process = self.run_neroli("import", "backup.json", "--timeout", 10, expected_status=3)
+        self.assertIn("the unfinished jobs fill", process.stderr)
+        self.assertEqual(len(self.run_json("jobs", "--state", "complete", "--limit", 0)), 100)
 
     def test_export_replaces_no_file_of_a_node(self):
         self.use_new_cluster("main")

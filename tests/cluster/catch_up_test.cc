@@ -1,6 +1,7 @@
 // One test per rule of the catch-up protocol (docs/job-records.md).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -521,6 +522,16 @@ TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {
   cluster_.simulator.run_for(2s);
   EXPECT_EQ(cluster_.get_host(0).list_live_nodes(), (std::vector<NodeId>{0, 1, 2}));
   EXPECT_EQ(share->machine_ids, (std::vector<NodeId>{0, 1, 2}));
+}
+
+// Nodes 0 and 1 cannot tell this from a rollback of node 1 after it has served with node 2 alone.
+TEST_F(CatchUpTest, RebootBesideADeadNodeNeedsNoOperator) {
+  cluster_.solve_job(0, "small");
+  cluster_.simulator.crash_node(2);
+  cluster_.simulator.run_for(10s);
+  cluster_.simulator.crash_node(1);
+  start_after_reboot({1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_health(1, 60s)), "wait_for_health");
 }
 
 TEST_F(CatchUpTest, ClusterWithoutJobsIsNotBootstrappedAgain) {

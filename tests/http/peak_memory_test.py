@@ -79,6 +79,14 @@ class PeakMemoryTest(ClusterTestCase):
             self.send_json_request("POST", "/v1/jobs", text)
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
 
+    def test_smallest_node_finds_and_returns_65_000_moves_with_the_longest_labels(self):
+        self.start_cluster(1, "--memory=64MiB")
+        puzzle = create_ring_puzzle(label_length=64, column_count=31, is_one_way=True)
+        job = self.send_json_request("POST", "/v1/jobs", json.dumps(puzzle))
+        job = self.send_json_request("GET", f"/v1/jobs/{job['id']}?wait=60")
+        self.assertEqual(len(job["result"]["solution"]), 64_770)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
+
     def test_page_with_a_result_of_65_mebibytes_takes_few_copies(self):
         backup_path = REPOSITORY / "tests/fixtures/large-result-0.4.0.json.xz"
         records = json.loads(lzma.decompress(backup_path.read_bytes()))["records"]

@@ -19,8 +19,11 @@ def format_grid(cell_index, background):
     return [cells[index : index + SIDE] for index in range(0, len(cells), SIDE)]
 
 
-def create_ring_puzzle(label_length, row_count=15, column_count=30):
-    """Returns a winding ring with one empty cell, which one piece travels halfway around."""
+def create_ring_puzzle(label_length, row_count=15, column_count=30, is_one_way=False):
+    """Returns a winding ring with one empty cell, which one piece travels halfway around.
+
+    With `is_one_way`, that piece travels almost the whole ring.
+    """
     ring = []
     for row in range(0, row_count, 2):
         columns = list(range(2, column_count))[:: -1 if row % 4 else 1]
@@ -35,8 +38,13 @@ def create_ring_puzzle(label_length, row_count=15, column_count=30):
             grid[row][column] = str(index).rjust(label_length, "p")
         return grid
 
-    start, goal = draw_pieces(ring[:-1]), draw_pieces([ring[len(ring) // 2]])
-    return {"metric": "step", "start": start, "goal": goal}
+    start, goal = draw_pieces(ring[:-1]), draw_pieces([ring[-2 if is_one_way else len(ring) // 2]])
+    puzzle = {"metric": "step", "start": start, "goal": goal}
+    if is_one_way:
+        mask = [["+"] * column_count for _ in range(row_count)]
+        mask[0][1] = "."
+        puzzle["allowed"] = {start[0][2]: mask}
+    return puzzle
 
 
 class RequestIsolationTest(ClusterTestCase):
@@ -231,7 +239,7 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual([entry["job"]["result"] for entry in entries], [result] * 2)
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
 
-    def test_imported_queue_beyond_the_limit_can_be_listed(self):
+    def test_import_stops_at_a_full_queue_which_can_be_listed(self):
         self.start_cluster(1, "--memory=1GiB")
         entries = [{"text": LARGE_PUZZLE.read_text()}] * 1000
         for _ in range(20):
@@ -242,13 +250,20 @@ class RequestIsolationTest(ClusterTestCase):
         self.processes[0].terminate()
 
         self.start_cluster(1, "--memory=64MiB")
-        for page in pages:
+        replies = []
+
+        def import_page(page):
             body = json.dumps({"records": page["records"]})
+            replies.append(json.loads(self.send_request("POST", "/v1/records", body)[1]))
             # A body gets 503 while searches hold the memory, and `neroli import` then retries.
-            wait_until(
-                lambda body=body: self.send_request("POST", "/v1/records", body)[0].status == 200,
-                "the page is imported",
-            )
+            return replies[-1].get("error", {}).get("code") != "unavailable"
+
+        while "error" not in (replies or [{}])[-1]:
+            wait_until(lambda: import_page(pages[-1]), "the page is imported or refused")
+            pages.pop()
+        self.assertIn("the unfinished jobs fill", replies[-1]["error"]["message"])
+        self.assertGreater(sum(reply.get("imported_count", 0) for reply in replies), 5000)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
         self.assertEqual(len(self.call_api("GET", "/v1/jobs", 200, limit=10)["jobs"]), 10)
 
 

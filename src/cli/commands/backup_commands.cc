@@ -69,6 +69,10 @@ void require_no_backup_records(const std::string& path) {
   }
 }
 
+Record parse_line(const Json& line) {
+  return parse_exported_record(line.get_ref<const std::string&>());
+}
+
 // Counts the jobs of a backup, and names those that are not imported. Thread-safe.
 class ImportTally {
  public:
@@ -109,10 +113,6 @@ class ImportTally {
   }
 
  private:
-  static Record parse_line(const Json& line) {
-    return parse_exported_record(line.get_ref<const std::string&>());
-  }
-
   std::mutex mutex_;
   // At most one per thread. Each keeps the node that has answered, where a new client could wait
   // for a silent one again.
@@ -139,16 +139,28 @@ void import_backup_records(const Options& options, BackupReader& backup, ImportT
   const auto is_large = [](const Json& line) {
     return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
   };
+  const auto is_unfinished = [&](const Json& line) {
+    return !is_large(line) && !is_ended_state(parse_line(line)->version.state);
+  };
   std::atomic<bool> has_large_record = false;
+  std::atomic<bool> has_unfinished_job = false;
   process_record_batches(backup, kImportConnectionCount, "imported",
                          [&](std::vector<Json> records) {
                            if (std::erase_if(records, is_large) > 0) has_large_record = true;
+                           if (std::erase_if(records, is_unfinished) > 0) has_unfinished_job = true;
                            tally.import_records(options, records);
                          });
-  if (!has_large_record) return;
-  backup.visit_records([&](std::string record) {
-    if (const Json line = std::move(record); is_large(line))
-      import_large_record(options, line, tally);
+  if (has_large_record) {
+    backup.visit_records([&](std::string record) {
+      if (const Json line = std::move(record); is_large(line))
+        import_large_record(options, line, tally);
+    });
+  }
+  // These come last, because a full queue must not keep back any result.
+  if (!has_unfinished_job) return;
+  process_record_batches(backup, kImportConnectionCount, "queued", [&](std::vector<Json> records) {
+    std::erase_if(records, std::not_fn(is_unfinished));
+    tally.import_records(options, records);
   });
 }
 

@@ -12,6 +12,7 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kIndexedNameBytes = 128;
+constexpr std::size_t kMaxCompanionsPerMove = 63;
 
 // All buckets grow at about the same time, so doubling would double the whole index.
 template <typename Element>
@@ -129,6 +130,9 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   last_submitted_at_us_ = std::max(last_submitted_at_us_, record.submitted_at_us);
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
+  const std::size_t move_count = std::max<std::int64_t>(summary.optimal_moves, 1);
+  entry.companions_per_move =
+      std::min((summary.companion_count + move_count - 1) / move_count, kMaxCompanionsPerMove);
   const std::size_t record_size =
       record.bytes.size() + summary.omitted_bytes + summary.omitted_puzzle_bytes;
   entry.record_size = record_size;
@@ -199,7 +203,12 @@ std::vector<std::int64_t> RecordIndex::list_deleted_submission_times() const {
 
 std::size_t RecordIndex::get_move_count(const JobId& id) const {
   const Entry* const entry = find_entry(id);
-  return entry == nullptr ? 0 : std::max(entry->optimal_moves, 0);
+  return entry == nullptr ? 0 : std::max<std::int32_t>(entry->optimal_moves, 0);
+}
+
+std::size_t RecordIndex::get_companion_count(const JobId& id) const {
+  const Entry* const entry = find_entry(id);
+  return entry == nullptr ? 0 : get_move_count(id) * entry->companions_per_move;
 }
 
 bool RecordIndex::contains_versions(const RecordIndex& other) const {

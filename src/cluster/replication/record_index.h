@@ -42,6 +42,8 @@ class RecordIndex {
   [[nodiscard]] std::vector<std::int64_t> list_deleted_submission_times() const;
   // Returns the length of the solution of a complete record, or 0.
   [[nodiscard]] std::size_t get_move_count(const JobId& id) const;
+  // Returns about its JobSummary::companion_count, rounded up.
+  [[nodiscard]] std::size_t get_companion_count(const JobId& id) const;
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   // Returns the allocated size of the entries.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -79,7 +81,8 @@ class RecordIndex {
     RecordVersion version;
     std::int64_t submitted_at_us = 0;
     std::int64_t reachable_positions = 0;
-    std::int32_t optimal_moves = 0;
+    std::int32_t optimal_moves : 26 = 0;        // No record can hold more.
+    std::uint32_t companions_per_move : 6 = 0;  // Rounded up, and saturated.
     std::uint32_t record_size = 0;
     std::uint32_t text_offset = 0;  // In Bucket::text, of the name, the tag and the owner.
     std::uint8_t tag_size = 0;

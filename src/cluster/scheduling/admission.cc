@@ -241,7 +241,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
   const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
   const std::size_t queued_bytes = assignments_.get_byte_count() + claiming_byte_count_;
   const std::size_t max_byte_count = assignments_.get_max_byte_count();
-  const bool is_index_full = assignments_.get_spare_byte_count() == 0;
+  const bool is_index_full = assignments_.is_index_full();
   const std::size_t block_size =
       std::clamp<std::size_t>(batch->submissions.size() / drivers.size(), 1, kMaxJobsPerBlock);
   std::vector<std::size_t> refused_indices;
@@ -274,7 +274,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
     }
   }
   if (!refused_indices.empty() && is_index_full) {
-    ServiceError error = assignments_.create_memory_error();
+    ServiceError error = assignments_.create_memory_error("stored");
     error.refused_indices = std::move(refused_indices);
     return batch->callback(std::move(error));
   }

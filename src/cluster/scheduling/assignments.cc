@@ -70,11 +70,27 @@ std::size_t Assignments::get_spare_byte_count() const {
   return job_bytes - std::min(job_bytes, context_.replica.get_index().get_byte_count());
 }
 
-ServiceError Assignments::create_memory_error() const {
+std::optional<ServiceError> Assignments::check_import(const std::vector<Record>& records) const {
+  if (!records.empty() && is_index_full()) return create_memory_error("stored");
+  // The share is below that of submissions, because an import needs more memory while it runs.
+  const std::size_t max_byte_count =
+      std::min(membership_.get_min_memory_bytes() / 5, get_spare_byte_count());
+  std::size_t byte_count = byte_count_;
+  for (const Record& record : records) {
+    if (is_ended_state(record->version.state)) continue;
+    // An empty queue takes a job of any size.
+    if (std::exchange(byte_count, byte_count + estimate_queued_bytes(*record)) > 0 &&
+        byte_count > max_byte_count)
+      return create_memory_error("unfinished");
+  }
+  return std::nullopt;
+}
+
+ServiceError Assignments::create_memory_error(std::string_view jobs) const {
   return {ServiceErrorCode::kInsufficientMemory,
-          fmt::format("the {} jobs fill the smallest node's --memory of {} MiB; raise it",
-                      get_spare_byte_count() == 0 ? "stored" : "stored and unfinished",
-                      membership_.get_min_memory_bytes() >> 20)};
+          fmt::format("the {} jobs fill their share of the smallest node's --memory of {} MiB; "
+                      "raise it to add more",
+                      jobs, membership_.get_min_memory_bytes() >> 20)};
 }
 
 void Assignments::observe_record(const Record& record) {

@@ -4,7 +4,9 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -48,11 +50,13 @@ class Assignments {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Submissions are refused beyond this get_byte_count().
   [[nodiscard]] std::size_t get_max_byte_count() const;
-  // Returns what the index of all records leaves of the smallest node's memory for jobs. The
-  // unfinished jobs must fit into it. If it is 0, no job can be added.
-  [[nodiscard]] std::size_t get_spare_byte_count() const;
-  // Returns the error for jobs that exceed get_spare_byte_count().
-  [[nodiscard]] ServiceError create_memory_error() const;
+  // True if the index of all records fills the smallest node's memory, so no job can be added.
+  [[nodiscard]] bool is_index_full() const { return get_spare_byte_count() == 0; }
+  // Returns an error if a node could not hold the `records` of imported jobs. Unlike a submission,
+  // an import is limited by nothing else.
+  [[nodiscard]] std::optional<ServiceError> check_import(const std::vector<Record>& records) const;
+  // `jobs` names those that fill the memory.
+  [[nodiscard]] ServiceError create_memory_error(std::string_view jobs) const;
 
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.
@@ -71,6 +75,8 @@ class Assignments {
   void refresh_driven_jobs();
 
  private:
+  // Returns what the index leaves of the smallest node's memory for unfinished jobs.
+  [[nodiscard]] std::size_t get_spare_byte_count() const;
   void reassign_jobs(std::vector<JobId> ids);
 
   RecordContext context_;

@@ -35,11 +35,11 @@ Record encode_reusable_record(stored::JobRecord fields, RecordValidator validato
 
 }  // namespace
 
-Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outcome,
+Record create_outcome_record(stored::JobRecord fields, SearchOutcome outcome,
                              const SearchProgress& progress, RecordValidator validator) {
   try {
     stored::JobRecord complete_fields = fields;
-    *complete_fields.mutable_outcome() = encode_outcome(outcome);
+    *complete_fields.mutable_outcome() = encode_outcome(std::exchange(outcome, {}));
     return encode_reusable_record(std::move(complete_fields), validator);
   } catch (const InputError& error) {
     // The cause can quote the puzzle, which a deletion could not erase from the log.
@@ -51,7 +51,17 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
   }
 }
 
-Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution,
+stored::Result encode_proven_solution(std::vector<Move> solution) {
+  stored::Result result;
+  encode_result({.depth_histogram = {},
+                 .solvable = true,
+                 .optimal_moves = solution.size(),
+                 .solution = std::move(solution)},
+                result);
+  return result;
+}
+
+Record create_solution_record(const StoredRecord& job_record, const stored::Result& solution,
                               RecordValidator validator) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
@@ -60,11 +70,7 @@ Record create_solution_record(const StoredRecord& job_record, const std::vector<
   fields.set_owner(job_record.summary.owner);
   fields.set_claim_version(job_record.version.claim_version);
   fields.set_solution_only(true);
-  encode_result({.depth_histogram = {},
-                 .solvable = true,
-                 .optimal_moves = solution.size(),
-                 .solution = solution},
-                *fields.mutable_outcome()->mutable_result());
+  *fields.mutable_outcome()->mutable_result() = solution;
   try {
     return encode_reusable_record(std::move(fields), validator);
   } catch (const InputError&) {

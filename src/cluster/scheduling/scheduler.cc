@@ -333,7 +333,8 @@ void Scheduler::report_solution(const std::string& job_id, std::vector<Move> sol
   const std::optional<JobId> id = parse_job_id(job_id);
   if (!id || !running_ids_.contains(*id) || jobs_.at(*id).solution) return;
   DrivenJob& job = jobs_.at(*id);
-  job.solution = std::move(solution);
+  job.solution =
+      std::make_shared<const stored::Result>(encode_proven_solution(std::move(solution)));
   const Duration delay = is_full_mesh(context_.environment) ? kSolutionDelay : kGridWriteDelay;
   job.solution_timer = context_.environment.clock->start_timer(
       job.rank.scheduling_class.is_in_pack ? kOutcomeBatchDelay : delay,
@@ -345,8 +346,8 @@ void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_
   record_probe("scheduler_solution_written");
   const auto record = std::make_shared<Record>();
   context_.environment.compute_executor->submit_short_work(
-      [record, job_record = job.record, solution = *job.solution, validator = validator_] {
-        *record = create_solution_record(*job_record, solution, validator);
+      [record, job_record = job.record, solution = job.solution, validator = validator_] {
+        *record = create_solution_record(*job_record, *solution, validator);
       },
       [this, record, on_committed] {
         if (*record) return commit_record(*record, {}, on_committed);
@@ -372,7 +373,7 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
       [record, fields = std::move(fields), outcome = std::move(outcome),
        progress = get_progress(job_id).value_or(SearchProgress{}),
        validator = validator_]() mutable {
-        *record = create_outcome_record(std::move(fields), outcome, progress, validator);
+        *record = create_outcome_record(std::move(fields), std::move(outcome), progress, validator);
       },
       [this, record] { publish_outcome(*record); });
 }

@@ -77,10 +77,10 @@ class Scheduler final : public SearchHost {
     bool has_had_machines = false;  // In a share.
     bool is_committed = false;      // Of `record`.
     Record pending_outcome{};       // Waits for `is_committed`.
-    std::optional<std::vector<Move>> solution{};
-    std::unique_ptr<Timer> hold_timer{};           // In kQueued, until the job waits again.
-    std::unique_ptr<Timer> solution_timer{};       // Until the commit of `solution` starts.
-    std::unique_ptr<Timer> driver_change_timer{};  // From the end of the search.
+    std::shared_ptr<const stored::Result> solution{};  // From encode_proven_solution.
+    std::unique_ptr<Timer> hold_timer{};               // In kQueued, until the job waits again.
+    std::unique_ptr<Timer> solution_timer{};           // Until the commit of `solution` starts.
+    std::unique_ptr<Timer> driver_change_timer{};      // From the end of the search.
   };
 
   void handle_request(NodeId origin, const std::string& payload,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "engine/algorithm/search_phase.h"
@@ -97,12 +98,14 @@ void add_analyzed_counts(const wire::AnalysisProgress& analysis, SearchProgress&
 std::vector<Move> build_solution(const AttemptContext& context,
                                  std::span<const KeyWord> solution_keys) {
   const PositionSpace& space = *context.space;
-  std::vector<Position> positions;
-  for (; !solution_keys.empty();
-       solution_keys = solution_keys.subspan(space.get_key_word_count())) {
-    positions.push_back(space.decode_key(solution_keys.first(space.get_key_word_count())));
-  }
-  return derive_solution_moves(context.puzzle, positions);
+  const std::size_t word_count = space.get_key_word_count();
+  // All positions together can take several times the memory of the moves.
+  const auto decode_position = [&](std::size_t index) {
+    return space.decode_key(solution_keys.subspan(index * word_count, word_count));
+  };
+  return derive_solution_moves(context.puzzle,
+                               std::views::iota(std::size_t{0}, solution_keys.size() / word_count) |
+                                   std::views::transform(decode_position));
 }
 
 SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchState& state,
