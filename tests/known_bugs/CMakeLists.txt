@@ -8,18 +8,13 @@ endfunction()
 
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
-add_known_bug(job_index_memory deterministic "peak RSS" job_index_memory.py)
-add_known_bug(queue_memory deterministic "peak RSS" queue_memory.py)
 add_known_bug(large_reply_memory deterministic "peak RSS" large_reply_memory.py)
 add_known_bug(failed_allocation timing "bad_alloc" failed_allocation.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
-add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
-add_known_bug(long_solution_reply deterministic "insufficient_memory" long_solution_reply.py)
 add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
 add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
-add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
 add_known_bug(analysis_time_after_handover timing "elapsed_seconds went"
               analysis_time_after_handover.py)
 add_known_bug(mistyped_row_with_comment deterministic "exit_status=0" mistyped_row_with_comment.py)
