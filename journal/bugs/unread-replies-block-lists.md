@@ -35,3 +35,7 @@ images, still delay their like by about 6 s for every few of them.
 
 **Tests.** `tests/http/blocking_client_test.py`, `ReplyBudgetTest.UnreadPagesShortenFurtherPagesAndDelayNoSubmission` and
 `RefusesThePagesThatHaveWaitedThroughAnOutage`, and `HttpServerTest.ClosesStalledTransfersEarlyOnlyIfTheyBlockOthers`.
+
+**A fault of that fix.** A model that tested it took a node to 330 of 256 MiB with 80 slow lists. Dozens of short pages ran at once, and each held a first job
+of several MB. A short page now counts as a whole one while it is built: `ReplyBudgetTest.AdmitsNoMoreShortPagesThanWholeOnes`. Unread pages of such jobs
+can thus fill the queue, and then have the 5 s.

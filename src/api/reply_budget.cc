@@ -45,13 +45,17 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
         find_outage_(std::move(find_outage)) {}
 
   void add_waiter(MemoryRequest request) {
-    waiters_.push_back({std::move(request), clock_.get_time()});
+    const std::size_t work_bytes = request.byte_count;
+    waiters_.push_back({std::move(request), clock_.get_time(), work_bytes});
     admit_waiters();
   }
 
  private:
   struct Waiter : MemoryRequest {
     TimePoint start_time;
+    // The byte_count before any division. A short page still holds one job of any size, so it
+    // counts as a whole one toward the limits.
+    std::size_t work_bytes = 0;
   };
 
   [[nodiscard]] std::size_t select_byte_count(const Waiter& waiter) const {
@@ -87,8 +91,8 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
         take_first_waiter().refuse(*error);
         continue;
       }
+      if (!has_room(waiters_.front().work_bytes)) return;
       const std::size_t byte_count = select_byte_count(waiters_.front());
-      if (!has_room(byte_count)) return;
       waiters_.front().byte_count = byte_count;
       auto reservation = accountant_.try_reserve_bytes(byte_count, MemoryClass::kTransient);
       if (!reservation && byte_count <= accountant_.get_capacity_bytes()) return start_eviction();
@@ -123,10 +127,12 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
   void serve_first_waiter(std::optional<MemoryReservation> reservation) {
     Waiter waiter = take_first_waiter();
     if (!reservation) return waiter.refuse(create_memory_error(accountant_, waiter.byte_count));
-    work_bytes_ += waiter.byte_count;
+    work_bytes_ += waiter.work_bytes;
     waiter.produce(
-        [this, memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
+        [this, work_bytes = waiter.work_bytes,
+         memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
          respond = std::move(waiter.respond)](HttpResponse response) {
+          work_bytes_ -= work_bytes;
           reserve_body(memory, response);
           respond(std::move(response));
           admit_waiters();
@@ -136,7 +142,6 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
 
   void reserve_body(const std::shared_ptr<MemoryReservation>& memory, HttpResponse& response) {
     const auto* const body = std::get_if<std::string>(&response.body);
-    work_bytes_ -= memory->get_byte_count();
     memory->set_byte_count(body != nullptr ? body->capacity() : 0);
     body_bytes_ += memory->get_byte_count();
     response.reservation = {this, [weak_queue = weak_from_this(), memory](const void*) {

@@ -88,6 +88,15 @@ TEST_F(ReplyBudgetTest, UnreadPagesShortenFurtherPagesAndDelayNoSubmission) {
   EXPECT_EQ(last_granted_bytes_, part_bytes);
 }
 
+TEST_F(ReplyBudgetTest, AdmitsNoMoreShortPagesThanWholeOnes) {
+  const MemoryReservation other_memory = accountant_.charge_bytes(63 * kMebibyte);
+  for (int index = 0; index < 10; ++index)
+    reserve_bytes(budget_.get_max_part_bytes(), /*is_divisible=*/true);
+  simulator_.run_for(std::chrono::seconds(1));
+  EXPECT_LT(last_granted_bytes_, budget_.get_max_part_bytes());
+  EXPECT_EQ(admitted_responders_.size(), 2);
+}
+
 TEST_F(ReplyBudgetTest, RefusesThePagesThatHaveWaitedThroughAnOutage) {
   for (int index = 0; index < 10; ++index) reserve_bytes(budget_.get_max_part_bytes());
   simulator_.run_for(std::chrono::seconds(4));
