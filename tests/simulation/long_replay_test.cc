@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <optional>
+#include <random>
 #include <set>
 
 #include "tests/simulation/large_job.h"
@@ -73,6 +74,32 @@ TEST(ReturnMonitorTest, NodeThatReturnsWithoutItsLogDoesNotEndTheReplay) {
   job.simulator.start_node(kHolderIds[1]);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
   EXPECT_EQ(job.count_probes("engine.start_replay"), 1);
+}
+
+// The holders fail in any phase and representation, and return during the replay or after it.
+TEST(ReturnMonitorTest, ReturnsAtRandomTimesLeaveTheResultExact) {
+  std::uint64_t return_count = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    std::mt19937_64 random(seed);
+    Scenario scenario = create_long_job_scenario(kNodeCount, seed);
+    scenario.tuning.max_old_output_bytes = 0;
+    if (seed % 3 != 0) scenario.tuning.conversion_depth = 5 + (random() % 60);
+    if (seed % 4 == 0) scenario.tuning.conversion_interval = 10 + (random() % 30);
+    if (seed % 2 == 0) scenario.tuning.large_step_key_count = 1;
+    RunningJob job(scenario, 40 + (random() % 80));
+    const auto [paused_id, crashed_id] = kHolderIds;
+    job.simulator.pause_node(paused_id);
+    job.simulator.crash_node(crashed_id);
+    job.simulator.schedule_action(1s * (5 + (random() % 30)),
+                                  [&, id = paused_id] { job.simulator.resume_node(id); });
+    job.simulator.schedule_action(1s * (5 + (random() % 30)),
+                                  [&, id = crashed_id] { job.simulator.start_node(id); });
+    EXPECT_EQ(job.verify_result(0).recoveries, 1);
+    EXPECT_EQ(job.count_probes("engine.rejected_step"), 0);
+    return_count += job.count_probes("engine.plan_replay_again");
+  }
+  EXPECT_GT(return_count, 0);
 }
 
 TEST(ReplayProgressTest, SuccessorShowsTheDepthTheMembersAndTheReplay) {

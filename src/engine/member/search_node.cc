@@ -247,10 +247,14 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
     completion(std::move(replies));
   };
   gatherer_.gather_replies(
-      {GatherService::kSearch, std::move(targets), std::move(payload),
-       std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor) +
-           environment_.peer_health->get_extra_timeout(),
-       std::move(is_sufficient)},
+      {.service = GatherService::kSearch,
+       .targets = std::move(targets),
+       .payload = std::move(payload),
+       .timeout = std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor) +
+                  environment_.peer_health->get_extra_timeout(),
+       .is_sufficient = std::move(is_sufficient),
+       // A driver invites only live nodes, but the first failure of a rack precedes the others.
+       .awaits_dead_nodes = !call.invite().lists_entries()},
       std::move(count_and_complete));
 }
 

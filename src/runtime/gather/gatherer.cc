@@ -111,6 +111,7 @@ class TreeGatherer final : public Gatherer {
       if (!node_ids.contains(node)) environment_.peer_health->clear_suspicion(node);
     }
     dead_ids_ = std::move(node_ids);
+    for (const auto& [id, call] : calls_) stop_awaiting_dead_nodes(*call);
   }
 
  private:
@@ -380,6 +381,7 @@ class TreeGatherer final : public Gatherer {
     if (call.pending_targets.empty()) {
       end_call(call);
     } else if (!call.parent) {
+      stop_awaiting_dead_nodes(call);
       const auto& is_sufficient = call.request.is_sufficient;
       if (!call.completion || !is_sufficient || !is_sufficient(call.replies)) return;
       call.request.has_grace_period ? start_grace_timer(call) : run_completion(call);
@@ -394,6 +396,12 @@ class TreeGatherer final : public Gatherer {
           start_grace_timer(call);
       }
     }
+  }
+
+  void stop_awaiting_dead_nodes(Call& call) {
+    if (call.completion && !call.request.awaits_dead_nodes &&
+        std::ranges::includes(dead_ids_, call.pending_targets))
+      start_grace_timer(call);
   }
 
   void start_flush_timer(Call& call) {

@@ -41,6 +41,8 @@ struct GatherRequest {
   std::function<void(NodeId)> on_refusal = nullptr;
   // Delays an early completion by a short grace period, in which more replies can arrive.
   bool has_grace_period = false;
+  // If false, the call completes early, after that period, once it awaits only dead nodes.
+  bool awaits_dead_nodes = true;
 };
 
 // Sends one request to many nodes and collects their replies, over a tree of grid links and around

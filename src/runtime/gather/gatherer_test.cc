@@ -170,6 +170,19 @@ TEST(GathererTest, GracePeriodAddsOnlyRepliesThatFollowSoon) {
   EXPECT_EQ(cluster.run_gather(0, request).size(), 4);
 }
 
+TEST(GathererTest, StopsAwaitingTargetsOnceAllOfThemAreDead) {
+  EchoCluster cluster(5);
+  for (const NodeId node : {3, 4}) cluster.simulator.pause_node(node);
+  Gatherer& gatherer = *cluster.get_node(0).gatherer;
+  cluster.simulator.schedule_action(100ms, [&] { gatherer.set_dead_nodes({3}); });
+  cluster.simulator.schedule_action(500ms, [&] { gatherer.set_dead_nodes({3, 4}); });
+  GatherRequest request = cluster.create_request();
+  request.awaits_dead_nodes = false;
+  EXPECT_EQ(cluster.run_gather(0, request).size(), 3);
+  EXPECT_GT(cluster.elapsed_time, 500ms);
+  EXPECT_LT(cluster.elapsed_time, 600ms);
+}
+
 TEST(GathererTest, AsksOnlyTheTargets) {
   EchoCluster cluster(100);
   GatherRequest request = cluster.create_request();
