@@ -36,6 +36,22 @@ That counts no recovery, and the next plan also uses what the ended replay has l
 | Never wait before a replay, now that a return can end it | Tried. A replay on short disks can discard the logs that the return needs, and a fault test requires the wait. It remains at an eighth of the time at stake. |
 | Wait as long as the replay would take, after a restart of all nodes | That made 1.7 to 1.9 of the table above. It is now a quarter. |
 
+## The three faults, on node processes
+
+One machine with 32 cores and a load of 80 to 300, so the waits and the CPU times mean more than the durations. The nodes had one thread and non-loopback addresses. Every finished job was exact.
+
+| run | detection, s | invitation, s | planning, s | replay | the replay's CPU time, in depths |
+| --- | --: | --: | --: | --- | --: |
+| 48 nodes, positions, two stopped for good | 2.1 | 0 | 0.05 | 29 depths, 4.2% of the work | 3 |
+| 150 nodes, matrices, three paused | 1.2 | 3.1 | 0.02 | 25 depths, 6.8% | 13 |
+| 256 nodes, matrices, six paused; ended early | 2.9 | 4.6 | 0.2 | 9 depths, 1.3% | 3 |
+| The same with positions; ended early | | 8.3 | 0.06 | 9 depths, 1.1% | |
+
+The CPU time is the sum of each round's busiest member. **Wrong guess: listings and plans dominate.** The invitation did: the first silent machine ends the attempt, and the driver then awaited the others
+for the whole timeout, although the heartbeats had given them up after 1 s. It now stops awaiting dead nodes.
+
+After a partition of 40 of 100 nodes for 40 s, two jobs that began a minute later had no recovery. No run here had the bytes of `stairwell-piece`, whose sources lie with the few neighbors of the lost machines.
+
 ## Machines that delay a wide search
 
 - A recovery made every node with a log entry a member, and gave the lost ranges to those without any. On 499 machines, those are the 60 that were omitted or retired for their steal time, because nearly all hold a copy.

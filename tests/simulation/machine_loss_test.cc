@@ -32,20 +32,14 @@ double lose_all_workers(const Scenario& scenario, std::size_t depth) {
          1;
 }
 
-// With 20 workers, the nodes take longer to store a checkpoint than its interval. A loss just
-// before the end of those copies repeats the most, so the depths cover one such period.
+// A loss just before the nodes have stored a checkpoint repeats the most, so the depths cover one
+// such period.
 TEST(WorkerLossTest, NodesResumeFromTheLastCheckpoint) {
   for (const std::size_t worker_count : {9, 20}) {
-    SCOPED_TRACE(testing::Message() << "worker_count=" << worker_count);
-    constexpr std::array<std::size_t, 3> kLateDepths{60, 65, 70};
-    double share_sum = 0;
-    for (const std::size_t depth : kLateDepths) {
-      const double share = lose_all_workers(create_rented_scenario(worker_count), depth);
-      // With 20 workers, a single loss can exceed 0.3; see docs/known-issues.md.
-      EXPECT_LT(share, worker_count == 9 ? 0.3 : 0.4) << "depth=" << depth;
-      share_sum += share;
+    for (const std::size_t depth : {55, 60, 65, 70}) {
+      EXPECT_LT(lose_all_workers(create_rented_scenario(worker_count), depth), 0.3)
+          << "worker_count=" << worker_count << " depth=" << depth;
     }
-    EXPECT_LT(share_sum / kLateDepths.size(), 0.3);
   }
 }
 

@@ -109,29 +109,53 @@ void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
   const std::shared_ptr<Transfer> transfer = found->second;
   ++transfer->next_sequence;
   transfer->part_time = environment_.clock->get_time();
-  const auto memory = std::make_shared<MemoryReservation>(
-      environment_.memory_accountant.charge_bytes(part.ByteSizeLong()));
-  const auto shared_part = std::make_shared<wire::CopyPart>(std::move(part));
-  const auto complete_entries = std::make_shared<std::optional<EntriesByIndex>>();
+  MemoryReservation memory = environment_.memory_accountant.charge_bytes(part.ByteSizeLong());
+  queued_parts_.push_back({sender, transfer, std::move(part), std::move(memory)});
+  write_queued_parts();
+}
+
+// The small parts of many workers share one turn of the file thread.
+void CopyReceiver::write_queued_parts() {
+  if (queued_parts_.empty() || std::exchange(is_writing_, true)) return;
+  // A longer turn would delay the log, and look like a hung disk.
+  constexpr std::uint64_t kBatchBytes = 256 << 10;
+  const auto parts = std::make_shared<std::vector<QueuedPart>>();
+  for (std::uint64_t byte_count = 0; !queued_parts_.empty() && byte_count < kBatchBytes;
+       queued_parts_.pop_front()) {
+    byte_count += queued_parts_.front().memory.get_byte_count();
+    parts->push_back(std::move(queued_parts_.front()));
+  }
   environment_.file_executor->submit_work(
-      [transfer, shared_part, complete_entries, file_system = environment_.file_system] {
-        const auto failure = capture_failure([&] {
-          if (shared_part->sequence() == 1)
-            require_copy_space(*file_system, transfer->byte_count, transfer->is_compressed);
-          EntriesByIndex entries;
-          for (wire::EntryFragment& fragment : *shared_part->mutable_fragments())
-            write_fragment(fragment, transfer->entries, entries);
-          *complete_entries = std::move(entries);
-        });
-        // The later parts then fail too, so no entry has a gap.
-        if (failure) transfer->entries.clear();
+      [parts, file_system = environment_.file_system] {
+        for (QueuedPart& queued : *parts) write_part(*file_system, queued);
       },
-      [this, self = shared_from_this(), sender, transfer, shared_part, complete_entries, memory] {
-        if (*complete_entries)
-          return finish_part(sender, *transfer, *shared_part, std::move(**complete_entries));
-        log_->abandon_copy();
-        refuse_copy(*environment_.network, sender, *shared_part);
+      [this, self = shared_from_this(), parts] {
+        for (QueuedPart& queued : std::exchange(*parts, {})) {
+          if (queued.complete_entries) {
+            finish_part(queued.sender, *queued.transfer, queued.part,
+                        std::move(*queued.complete_entries));
+          } else {
+            log_->abandon_copy();
+            refuse_copy(*environment_.network, queued.sender, queued.part);
+          }
+        }
+        is_writing_ = false;
+        write_queued_parts();
       });
+}
+
+void CopyReceiver::write_part(FileSystem& file_system, QueuedPart& queued) {
+  Transfer& transfer = *queued.transfer;
+  const auto failure = capture_failure([&] {
+    if (queued.part.sequence() == 1)
+      require_copy_space(file_system, transfer.byte_count, transfer.is_compressed);
+    EntriesByIndex entries;
+    for (wire::EntryFragment& fragment : *queued.part.mutable_fragments())
+      write_fragment(fragment, transfer.entries, entries);
+    queued.complete_entries = std::move(entries);
+  });
+  // The later parts then fail too, so no entry has a gap.
+  if (failure) transfer.entries.clear();
 }
 
 void CopyReceiver::finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part,

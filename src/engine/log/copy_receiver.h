@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "engine/log/copy_sender.h"
 
@@ -35,9 +37,19 @@ class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
     std::map<std::uint32_t, LogEntry> entries;
   };
 
+  struct QueuedPart {
+    NodeId sender = 0;
+    std::shared_ptr<Transfer> transfer;
+    wire::CopyPart part;
+    MemoryReservation memory;
+    std::optional<std::map<std::uint32_t, LogEntry>> complete_entries = {};  // Once it is written.
+  };
+
   // Returns true if a transfer from another node than `sender` is delivering the entry.
   [[nodiscard]] bool is_arriving(const EntryKey& key, NodeId sender) const;
   void handle_offer(NodeId sender, const wire::CopyPart& part);
+  void write_queued_parts();
+  static void write_part(FileSystem& file_system, QueuedPart& queued);  // Blocks.
   void finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part,
                    std::map<std::uint32_t, LogEntry> entries);
 
@@ -45,6 +57,8 @@ class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
   std::shared_ptr<SearchLog> log_;
   std::shared_ptr<CopySender> copy_sender_;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By sender.
+  std::deque<QueuedPart> queued_parts_;                    // The senders' windows bound them.
+  bool is_writing_ = false;
 };
 
 }  // namespace neroli
