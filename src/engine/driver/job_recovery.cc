@@ -60,6 +60,11 @@ Duration choose_output_delay(const RecoveryPlan& plan, const RecoveryInput& inpu
   return std::chrono::round<Duration>(search_time * lost_share / 2);
 }
 
+bool has_restarted_since_its_work(const wire::InviteReply& reply) {
+  return reply.next_epoch() == 0 &&
+         !std::ranges::all_of(reply.entries(), &wire::EntryHeader::is_copy);
+}
+
 }  // namespace
 
 void JobDriver::handle_failure(const wire::Failure& failure) {
@@ -276,8 +281,13 @@ void JobDriver::save_search() {
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   if (adopt_later_analysis(selection.replies)) return;
-  std::erase_if(selection.draining_nodes, [this](const wire::MemberId& member) {
-    return evacuated_boot_ids_.contains(member.boot_id());
+  // The next failure of a source would end the replay that its log shortens.
+  const bool expects_worker_failure =
+      join_policy_.are_workers_short_lived(selection.members.size());
+  std::erase_if(selection.draining_nodes, [&](const wire::MemberId& member) {
+    return evacuated_boot_ids_.contains(member.boot_id()) ||
+           (expects_worker_failure && !environment_.configuration->contains(member.node_id()) &&
+            has_restarted_since_its_work(selection.replies.at(member.node_id())));
   });
   selection.members.insert(selection.members.end(), selection.draining_nodes.begin(),
                            selection.draining_nodes.end());

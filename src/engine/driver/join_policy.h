@@ -30,6 +30,10 @@ class JoinPolicy {
   // Returns false if `new_count` machines, a small addition to `member_count`, would save less time
   // than all members wait for their tables.
   [[nodiscard]] bool is_join_repaid(std::size_t member_count, std::size_t new_count) const;
+  // Returns true if workers fail so often that none should join `member_count` machines.
+  [[nodiscard]] bool are_workers_short_lived(std::size_t member_count) const {
+    return estimate_max_width() < static_cast<double>(member_count + 1);
+  }
   // Returns the number of machines that are worth starting for this search, at least 1.
   [[nodiscard]] std::uint32_t count_repaying_machines() const;
 
