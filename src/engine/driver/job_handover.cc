@@ -102,8 +102,7 @@ bool JobDriver::drain_member(NodeId node_id, bool is_straggler) {
 
 void JobDriver::update_drain(Duration elapsed) {
   const TimePoint now = environment_.clock->get_time();
-  attempt_->drain.add_round(state_, elapsed,
-                            attempt_->snapshot_schedule.estimate_transfer_time(state_), now);
+  attempt_->drain.add_round(state_, elapsed, now);
   if (attempt_->drain.needs_handover(state_, now)) request_handover();
   release_removed_members();
 }

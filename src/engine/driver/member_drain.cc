@@ -23,9 +23,6 @@ constexpr int kOverdueRoundFactor = 3;
 // these.
 constexpr std::uint32_t kMinTimeoutWidth = 16;
 constexpr std::uint32_t kMaxTimeoutWidth = 128;
-// From this duration of that pause on, it is proportional to the pause instead, at any width.
-constexpr Duration kCostlyTransferTime = std::chrono::seconds(3);
-constexpr std::int64_t kMaxCostFactor = 8;
 // A stop may last this part of the search's time so far, which is the work at stake.
 constexpr int kSearchTimeDivisor = 8;
 constexpr Duration kMinCheckpointTimeout = std::chrono::seconds(10);
@@ -60,15 +57,11 @@ void MemberDrain::record_removal(Leaver& leaver, const wire::SearchState& state)
   }
 }
 
-void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed,
-                            Duration transfer_time, TimePoint now) {
+void MemberDrain::add_round(const wire::SearchState& state, Duration elapsed, TimePoint now) {
   round_time_ = round_end_time_ ? (round_time_ + elapsed) / 2 : elapsed;
   round_end_time_ = now;
   timeout_ = tuning_.drain_timeout * std::clamp(state.width(), kMinTimeoutWidth, kMaxTimeoutWidth) /
              kMaxTimeoutWidth;
-  const std::int64_t cost_factor = std::min(transfer_time / kCostlyTransferTime, kMaxCostFactor);
-  is_handover_costly_ = cost_factor > 0;
-  if (is_handover_costly_) timeout_ = tuning_.drain_timeout * cost_factor;
   // An idle straggler delays no round.
   for (const std::uint32_t slot : list_slots(state)) {
     const NodeId node_id = state.members(static_cast<int>(slot)).node_id();
@@ -135,11 +128,9 @@ bool MemberDrain::needs_handover(const wire::SearchState& state, TimePoint now) 
   if (slots.back() >= state.width() || state.width() < slots.size() + kMinWidthAfterRemoval ||
       is_search_ended(state) || !round_end_time_)
     return true;
-  // A costly transfer prolongs the rounds by itself, and has only its deadline.
-  const bool is_round_overdue =
-      !is_handover_costly_ && now - *round_end_time_ > std::max(tuning_.interruption_delay,
-                                                                kOverdueRoundFactor * round_time_);
-  const bool are_rounds_long = count_available_rounds() < 1 || is_round_overdue;
+  const bool are_rounds_long = count_available_rounds() < 1 ||
+                               now - *round_end_time_ > std::max(tuning_.interruption_delay,
+                                                                 kOverdueRoundFactor * round_time_);
   return std::ranges::any_of(std::views::values(leavers_), [&](const Leaver& leaver) {
     return !leaver.is_removed && leaver.deadline && (are_rounds_long || now >= *leaver.deadline);
   });

@@ -23,9 +23,7 @@ class MemberDrain {
   // Forgets a removed member, which can then exit, or join again.
   void release_member(NodeId node_id) { leavers_.erase(node_id); }
 
-  // `transfer_time` is how long a handover would pause all members for the runs of one.
-  void add_round(const wire::SearchState& state, Duration elapsed, Duration transfer_time,
-                 TimePoint now);
+  void add_round(const wire::SearchState& state, Duration elapsed, TimePoint now);
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives);
 
   [[nodiscard]] bool contains(NodeId node_id) const { return leavers_.contains(node_id); }
@@ -66,9 +64,8 @@ class MemberDrain {
   std::uint64_t removal_step_ = 0;
   std::size_t lost_log_count_ = 0;  // Of the members that have stopped since the last checkpoint.
   bool requests_checkpoint_ = false;
-  bool is_handover_costly_ = false;
   std::uint64_t awaited_checkpoint_step_ = 0;  // 0 if there is none.
-  Duration timeout_{};                         // Of a stop.
+  Duration timeout_{};                         // Of a stop at the current width.
   Duration round_time_{};                      // A moving average.
   std::optional<TimePoint> round_end_time_;
 };

@@ -25,7 +25,7 @@ class MemberDrainTest : public ::testing::Test {
     wire::RoundSummary directives;
     drain.add_directives(state, directives);
     state.set_step(state.step() + 1);
-    drain.add_round(state, elapsed, transfer_time, now += elapsed);
+    drain.add_round(state, elapsed, now += elapsed);
     return directives;
   }
 
@@ -33,7 +33,6 @@ class MemberDrainTest : public ::testing::Test {
   wire::SearchState state;
   MemberDrain drain{tuning};
   TimePoint now;
-  Duration transfer_time{};
 };
 
 TEST_F(MemberDrainTest, CountsDownUntilTheMemberIsRemoved) {
@@ -78,17 +77,6 @@ TEST_F(MemberDrainTest, OnlyAWideSearchDrainsDuringRoundsOfSeconds) {
   state.set_width(500);
   run_round(2s);
   EXPECT_FALSE(drain.needs_handover(state, now));
-}
-
-TEST_F(MemberDrainTest, NarrowSearchDrainsIfAHandoverWouldPauseItForLong) {
-  tuning.drain_timeout = 35s;
-  transfer_time = 30s;
-  run_round(20s);
-  drain.add_member(102, /*is_straggler=*/false, now);
-  EXPECT_FALSE(drain.needs_handover(state, now + 80s));
-  transfer_time = 2s;
-  run_round(20s);
-  EXPECT_TRUE(drain.needs_handover(state, now));
 }
 
 TEST_F(MemberDrainTest, IdleMemberNeedsAHandover) {

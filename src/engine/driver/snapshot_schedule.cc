@@ -119,10 +119,6 @@ void SnapshotSchedule::add_round(const wire::SearchState& state,
   has_spilled_ = false;
 }
 
-Duration SnapshotSchedule::estimate_transfer_time(const wire::SearchState& state) const {
-  return std::chrono::round<Duration>(estimate_copy_time(state, snapshot_bytes_, tuning_));
-}
-
 Duration SnapshotSchedule::estimate_node_copy_time(const wire::SearchState& state) const {
   // A compressed seed has about a third of the bytes that its step has written.
   const std::uint64_t part_bytes = snapshot_bytes_ / (state.table_load() > 0 ? 3 : 1);

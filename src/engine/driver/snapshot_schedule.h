@@ -31,9 +31,6 @@ class SnapshotSchedule {
   // Requests what should follow the round that started with `state`.
   void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
-  // Returns the time in which one member could send all its runs.
-  [[nodiscard]] Duration estimate_transfer_time(const wire::SearchState& state) const;
-
  private:
   // Returns the time in which a node receives its workers' parts of a checkpoint.
   [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
