@@ -232,13 +232,14 @@ AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& fram
     return {.failure = suspect_peer(peer, fmt::format("frame has sequence={}, expected {}",
                                                       trailer.sequence, link.direct_frame_count))};
   }
-  if (trailer.kind == FrameKind::kLinkRequest) {
-    if (!can_open_link(peer)) return {};
-    send_unnumbered_frame(peer, link, FrameKind::kAcknowledgement);
-  }
-  link.used_until = environment_.clock->get_time() + kOpenLinkDuration;
-  if (!frame.is_relayed && (trailer.kind == FrameKind::kAcknowledgement ||
-                            trailer.acknowledged_count > link.confirmed_count))
+  // A refused request still counts as an acknowledgement, which its sender does not repeat.
+  const bool is_request = trailer.kind == FrameKind::kLinkRequest;
+  const bool is_refused = is_request && !can_open_link(peer);
+  if (is_request && !is_refused) send_unnumbered_frame(peer, link, FrameKind::kAcknowledgement);
+  if (!is_refused) link.used_until = environment_.clock->get_time() + kOpenLinkDuration;
+  if (!is_refused && !frame.is_relayed &&
+      (trailer.kind == FrameKind::kAcknowledgement ||
+       trailer.acknowledged_count > link.confirmed_count))
     link.open_until = link.used_until;
   link.confirmed_count = std::max(link.confirmed_count, trailer.acknowledged_count);
   if (is_direct) {
@@ -346,8 +347,14 @@ void AttemptLinks::check_deliveries() {
 void AttemptLinks::handle_disconnect(NodeId peer) {
   const auto entry = links_.find(peer);
   if (entry == links_.end()) return;
+  entry->second.open_until = TimePoint::min();
+  probe_busy_link(peer);
+}
+
+void AttemptLinks::probe_busy_link(NodeId peer) {
+  const auto entry = links_.find(peer);
+  if (entry == links_.end()) return;
   Link& link = entry->second;
-  link.open_until = TimePoint::min();
   if (!link.is_idle() && link.delivered_count >= link.probed_count) send_probe(peer, link);
 }
 

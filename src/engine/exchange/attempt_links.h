@@ -73,6 +73,8 @@ class AttemptLinks {
   void set_round_duration(Duration duration);
 
   void handle_disconnect(NodeId peer);
+  // Unless the link is idle, makes `peer` awaited until it has acknowledged every frame.
+  void probe_busy_link(NodeId peer);
 
   // Sends `failure` to every peer, and drops all queued frames.
   void close_links(const wire::Failure& failure);

@@ -107,6 +107,26 @@ TEST_F(FrameBoundTest, OnlyAnOpenLinkDefersAnAcknowledgement) {
   EXPECT_FALSE(links_.is_awaited(1));
 }
 
+TEST_F(FrameBoundTest, RefusedLinkRequestStillAcknowledges) {
+  links_.send_frame(1, {});
+  node_.memory.link_count = 0;
+  const FrameTrailer request{.sender_boot_id = 1,
+                             .acknowledged_count = 1,
+                             .delivered_count = 1,
+                             .kind = FrameKind::kLinkRequest};
+  ASSERT_FALSE(links_.receive_frame(1, {request, {}}).failure);
+  EXPECT_FALSE(links_.has_undelivered_frames());
+}
+
+TEST_F(FrameBoundTest, ProbeMakesADeferredAcknowledgementAwaited) {
+  receive_credit(kLargeMemoryBytes, kOutputBytes);
+  links_.probe_busy_link(1);
+  links_.send_frame(1, {{.acknowledgement_mode = AcknowledgementMode::kDeferred}, {}});
+  ASSERT_FALSE(links_.is_awaited(1));
+  links_.probe_busy_link(1);
+  EXPECT_TRUE(links_.is_awaited(1));
+}
+
 TEST_F(FrameBoundTest, EndMarkerKeepsItsSummaryAndFollowsItsParts) {
   Frame marker{{.routed_run_bytes = kOutputBytes, .kind = FrameKind::kEndMarker, .summary_size = 3},
                output_ + "end"};
