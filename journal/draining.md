@@ -39,6 +39,18 @@ few machines, so the deadline is now 4.4 s up to 16 members, and 35 s only from 
 **A failure: draining every straggler.** With one of four nodes running a fifth of the time, `bench/failures slow-node` took 15.8 and 18.5 s with a drain, and 14.9 and 16.6 s with a handover.
 The runs are noisy, but a drain has three more rounds with that member. So among up to 40 members (a bound that I did not measure), one that is several times slower still leaves by a handover.
 
+**A failure: a deadline that follows the pause.** The commit "Drain a narrow search if a handover would pause it for long" estimated the leaver's transfer from the timed copies, and from 3 s on allowed 12 times that for a drain.
+One of eight simulated members stopped, on links of 0.5 to 1.5 ms per byte. The table has the seconds of the next ten depths, for a handover and then for that rule; one seed each.
+
+| ms per byte | positions | matrices |
+| --: | --- | --- |
+| 0.5 | 31, unchanged | 29, 28 |
+| 1.0 | 60, 61 | 62, 63 |
+| 1.5 | 93, **69** | 108, **141** |
+
+Where the pause is long, the leaver's link limits it, and a drain's rounds wait for that link too. So the rule was removed. On loopback, the estimate was a fifth of a depth.
+Only rounds that do not wait for a range in transit would end the cost.
+
 ## Stragglers
 
 The traces of 499 machines show that a few machines with much steal time are last in most rounds, for 30 to 150 s each. The old detector retired two of them, late. It compares a member with the second

@@ -14,7 +14,7 @@ This wait only insures against a second fault, so it has a limit, which grows wi
 
 | stop | limit |
 | --- | --- |
-| A signal | An eighth of the search's time so far, but 10 to 45 s |
+| A signal | A sixteenth of the search's time so far, but 10 to 45 s |
 | A resize | The search's time so far, and at least 60 s |
 
 **A failure: counting from the removal.** A stop beside a hung driver then took 16 s, of which the last 5 were this wait.

@@ -31,6 +31,8 @@ constexpr Duration kOverdueTickInterval = 5 * kHealthTickInterval;
 constexpr int kMinStarvationFactor = 5;
 constexpr int kMinStarvationTickCount = 6;
 constexpr Duration kMinStarvationDuration = std::chrono::seconds(5);
+constexpr int kUrgentStarvationTickCount = 4;
+constexpr Duration kUrgentStarvationDuration = std::chrono::milliseconds(2500);
 constexpr Duration kStarvationRecoveryDuration = std::chrono::seconds(3);
 
 }  // namespace
@@ -172,7 +174,7 @@ void PeerHealth::record_tick_interval(Duration interval) {
   const bool is_overdue = interval >= kOverdueTickInterval;
   overdue_duration_ =
       std::clamp(overdue_duration_ + (is_overdue ? interval : -kOverdueTickInterval), Duration(),
-                 kMinStarvationDuration);
+                 kMinStarvationDuration + (2 * kOverdueTickInterval));
   if (overdue_duration_ == Duration()) {
     overdue_tick_count_ = 0;
     return;
@@ -183,9 +185,10 @@ void PeerHealth::record_tick_interval(Duration interval) {
   if (is_starved()) starved_until_ = environment_.clock->get_time() + kStarvationRecoveryDuration;
 }
 
-bool PeerHealth::check_starvation() {
+bool PeerHealth::check_starvation(bool is_urgent) {
   schedule_tick();
-  if (overdue_tick_count_ < kMinStarvationTickCount || overdue_duration_ < kMinStarvationDuration)
+  if (overdue_tick_count_ < (is_urgent ? kUrgentStarvationTickCount : kMinStarvationTickCount) ||
+      overdue_duration_ < (is_urgent ? kUrgentStarvationDuration : kMinStarvationDuration))
     return false;
   overdue_tick_count_ = 0;
   overdue_duration_ = {};

@@ -50,7 +50,8 @@ class PeerHealth {
 
   // Returns true once per period of several seconds in which most ticks of this node were far
   // overdue, and its event thread got little processor time. It can still answer its pings.
-  bool check_starvation();
+  // With `is_urgent`, half of that period suffices.
+  bool check_starvation(bool is_urgent = false);
   // Returns true from such a period until the ticks have been on time for a few seconds.
   [[nodiscard]] bool is_starved() const { return environment_.clock->get_time() < starved_until_; }
 

@@ -119,6 +119,18 @@ TEST_F(PeerHealthTest, FewPunctualTicksDoNotHideAStarvation) {
   EXPECT_TRUE(health.check_starvation());
 }
 
+TEST_F(PeerHealthTest, UrgentCheckFindsAStarvationSooner) {
+  health.check_starvation();
+  for (int count = 0; count < 5; ++count) {
+    simulator.pause_node(0);
+    simulator.run_for(700ms);
+    simulator.resume_node(0);
+    simulator.run_for(1ms);
+  }
+  EXPECT_FALSE(health.check_starvation());
+  EXPECT_TRUE(health.check_starvation(/*is_urgent=*/true));
+}
+
 TEST_F(PeerHealthTest, AnswersOvertakeSearchData) {
   simulator.get_options().link_time_per_byte = 1s;
   simulator.get_environment(1).network->send_message(0, Channel::kSearchData, std::string(60, 'x'));

@@ -44,12 +44,9 @@ endforeach()
 foreach(scenario IN ITEMS lose-minority kill-recovery stop-minority)
   add_fault_scenario(${scenario} untuned-sliding-4x8 --memory 256 512 384)
 endforeach()
-foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes hang)
+foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes hang stall)
   add_fault_scenario(stop-during-${fault} sliding-step-100m)
 endforeach()
-# An expected failure that depends on timing: the stop can take 15 to 30 s.
-add_fault_scenario(stop-during-stall sliding-step-100m --known-violation
-                   "node [0-9]+ took (1[5-9]|2[0-9]) s to stop")
 
 add_library(blocking_disk MODULE blocking_disk.cc)
 
@@ -114,18 +111,14 @@ set_tests_properties(faults_large_convert-worker_256_mib PROPERTIES LABELS ci_fa
                                                                     COST 100)
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
-# An expected failure that depends on timing: a worker's stop can wait for a long replay.
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
-                   sliding-gate-step untuned-parking-8x10
-                   --known-violation "worker [0-9]+ took (1[5-9]|[23][0-9]) s to stop")
+                   sliding-gate-step untuned-parking-8x10)
 
 # The puzzles are those of `rule_puzzles.py --seed 31 --reference` with 2 to 8 million positions.
-# A stop can meet a throttled driver, which is the expected failure of stop-during-stall.
 file(GLOB combined_puzzles combined_puzzles/*.toml)
 neroli_add_python_test(
   faults_combined run_combined.py ${combined_puzzles} --seed 1 --duration 120 --fault-seconds 2
-  --disk 512 1024 --require analyze bounded hardest_start matrices recovered
-  --known-violation "took (1[5-9]|2[0-9]) s to stop")
+  --disk 512 1024 --require analyze bounded hardest_start matrices recovered)
 set_tests_properties(faults_combined PROPERTIES LABELS ci_faults PROCESSORS 5 COST 300)
 neroli_add_python_test(
   faults_resize_scale ../cli/resize_scale.py --faults --large-job

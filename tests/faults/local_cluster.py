@@ -24,7 +24,7 @@ from recording_client import RecordingClient
 MEBIBYTE = 1 << 20
 FILE_REMOVAL_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 15
-# Tells a slow stop, which is a known issue of two scenarios, from one that never ends.
+# Tells a slow stop from one that never ends.
 HUNG_STOP_SECONDS = 90
 SYS_KEYCTL = {"x86_64": 250, "aarch64": 219}[platform.machine()]
 KEYCTL_UNLINK, KEYCTL_SEARCH, KEY_SPEC_USER_KEYRING = 9, 10, -4

@@ -9,7 +9,6 @@ import argparse
 import collections
 import dataclasses
 import random
-import re
 import shutil
 import subprocess
 import sys
@@ -28,7 +27,7 @@ from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise, Violation
 from random_faults import RandomFaults
 from recording_client import Submission
-from run_faults import EVENTS, SKIPPED_STATUS, get_exit_status
+from run_faults import EVENTS, SKIPPED_STATUS
 
 SPARE_HOST_COUNT = 24
 FAULT_WEIGHTS = {
@@ -266,7 +265,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=180, help="seconds of faults")
     parser.add_argument("--fault-seconds", type=float, default=3, help="the longest interval")
     parser.add_argument("--require", nargs="+", default=[], help="kinds of large jobs, as printed")
-    parser.add_argument("--known-violation", type=re.compile, help="a regular expression to accept")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--large-jobs", type=int, default=2, help="count of concurrent large jobs")
@@ -334,7 +332,7 @@ def main() -> int:
         if counts[kind] == 0
     ]
     checker.print_report(history, violations)
-    status = get_exit_status(violations, arguments.known_violation) if violations else 0
+    status = 1 if violations else 0
     if status != 0 or keeps_output:
         print(f"The history and the logs are in {arguments.output}")
     else:

@@ -246,7 +246,7 @@ class CombinedFaults {
   }
 
   void stop_machine(NodeId node_id) {
-    constexpr Duration kMaxStopTime = 65s;  // A pause can delay the timeout of 60 s.
+    constexpr Duration kMaxStopTime = 65s;
     if (!stop_deadlines_.emplace(node_id, simulator_.get_time() + kMaxStopTime).second) return;
     has_overlapping_stops_ |= stop_deadlines_.size() > 1 || is_resizing();
     cluster_.hand_over_searches(node_id, [this, node_id, is_wiped = random_.draw_boolean(0.4)] {
@@ -369,6 +369,7 @@ RepresentationCheck check_combined_run(const CombinedRun& run, const AimedPuzzle
       }
     }
     if (!run.loses_runs && has_reached("engine.digest_mismatch")) difference += "a digest differs";
+    if (has_reached("engine.stop_timeout")) difference += "a stop has timed out";
     if (has_reached("engine.stalled_attempt")) difference += "an attempt has stalled";
     return {"", difference};
   } catch (const std::runtime_error& error) {

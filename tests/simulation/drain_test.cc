@@ -1,5 +1,6 @@
 // Members that leave a running attempt. Durations are simulated time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
@@ -62,6 +63,24 @@ TEST_P(DrainTest, RestartedMemberJoinsTheSameAttempt) {
   drain_and_destroy_nodes(job, {2});
   expect_single_expansions(job, 0);
   EXPECT_EQ(job.count_probes("engine.start_replay"), 0);
+}
+
+// Expected failure; see docs/known-issues.md. A depth takes about 3 s on these links.
+TEST_P(DrainTest, StopOnSlowLinksDelaysNoDepthMuch) {
+  Scenario scenario = create_scenario(8);
+  scenario.tuning.drain_timeout = SearchTuning().drain_timeout;
+  scenario.tuning.max_frame_size = 256;
+  scenario.options.link_time_per_byte = 1ms;
+  RunningJob job(scenario, 45);
+  job.cluster.hand_over_searches(2, [] {});
+  Duration max_depth_time{};
+  for (std::size_t depth = 46; depth < 52; ++depth) {
+    const Duration start_time = job.simulator.get_time();
+    job.wait_for_depth(0, depth);
+    max_depth_time = std::max(max_depth_time, job.simulator.get_time() - start_time);
+  }
+  EXPECT_EQ(job.count_probes("engine.recovery"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_depth_time / 1s, 10), "max_depth_time");
 }
 
 TEST_P(DrainTest, DriverHandsOverWithoutAnInterruption) {

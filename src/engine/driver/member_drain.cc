@@ -24,7 +24,7 @@ constexpr int kOverdueRoundFactor = 3;
 constexpr std::uint32_t kMinTimeoutWidth = 16;
 constexpr std::uint32_t kMaxTimeoutWidth = 128;
 // A stop may last this part of the search's time so far, which is the work at stake.
-constexpr int kSearchTimeDivisor = 8;
+constexpr int kSearchTimeDivisor = 16;
 constexpr Duration kMinCheckpointTimeout = std::chrono::seconds(10);
 constexpr Duration kMaxCheckpointTimeout = std::chrono::seconds(45);
 

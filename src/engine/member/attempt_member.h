@@ -125,11 +125,14 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return replay_ ? std::optional(replay_->get_current_step()) : std::nullopt;
   }
   // Returns true while the exit of the leaving nodes of `query` would fail this member.
-  [[nodiscard]] bool needs_draining_nodes(const wire::QueryActivity& query) const;
+  [[nodiscard]] bool needs_draining_nodes(const wire::QueryActivity& query);
   // Returns true if this member has just finished a task or received runs, or if it has a task
   // that is not implausibly long. Unlike in is_active, a pause or a wait for admission does not
   // count.
   [[nodiscard]] bool is_progressing() const;
+  [[nodiscard]] bool has_pending_handover() const {
+    return is_lookahead_stopped_ && phase_ != Phase::kFailed;
+  }
   // Returns true if a handover waits for tasks of this member, and none has ended for `duration`.
   [[nodiscard]] bool is_blocking_handover(Duration duration) const;
   // Returns nothing between two rounds, and in a replay.

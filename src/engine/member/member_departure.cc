@@ -101,7 +101,11 @@ bool AttemptMember::is_progressing() const {
          environment_.clock->get_time() - activity_time_ < max_idle_time;
 }
 
-bool AttemptMember::needs_draining_nodes(const wire::QueryActivity& query) const {
+bool AttemptMember::needs_draining_nodes(const wire::QueryActivity& query) {
+  // The disconnect would otherwise do this, when the leaver can no longer answer.
+  for (const NodeId node_id : query.leaving_node_ids()) {
+    if (!links_.is_awaited(node_id)) links_.probe_busy_link(node_id);
+  }
   const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
   const std::uint64_t checkpoint_step = query.replacing_checkpoint_step();
   const bool is_copying = checkpoint_step != 0 && (is_before_step_end(checkpoint_step - 1) ||

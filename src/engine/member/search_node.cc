@@ -371,7 +371,10 @@ void SearchNode::check_readiness() {
 }
 
 void SearchNode::check_processor() {
-  if (members_.empty() || !environment_.peer_health->check_starvation()) return;
+  if (members_.empty()) return;
+  const bool is_urgent = std::ranges::any_of(
+      members_, [](const auto& entry) { return entry.second->has_pending_handover(); });
+  if (!environment_.peer_health->check_starvation(is_urgent)) return;
   record_probe("engine.starved_node");
   for (const auto& [attempt_id, member] : std::map(members_)) member->leave_starved_attempt();
 }
@@ -581,14 +584,21 @@ void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
   });
   if (const auto member = members_.find(invite.attempt_id()); member != members_.end())
     member->second->set_listed_entries(entries);
-  environment_.compute_executor->submit_short_work(
+  auto encode_entries =
       [answer, entries = std::move(entries), job_digest = compute_job_digest(invite),
        known_ids = std::vector(invite.known_continuation_ids().begin(),
                                invite.known_continuation_ids().end()),
        is_source = std::ranges::count(invite.continuation_source_ids(), resources_.node_id) > 0] {
         encode_listing(entries, job_digest, *answer);
         if (is_source) encode_continuations(entries, known_ids, *answer);
-      },
+      };
+  // The listing of a handover is short, and another job's task must not make this node look lost.
+  if (invite.omits_outputs()) {
+    encode_entries();
+    return check_links(invite, answer, reply);
+  }
+  environment_.compute_executor->submit_short_work(
+      std::move(encode_entries),
       [this, answer, reply, invite] { check_links(invite, answer, reply); });
 }
 
