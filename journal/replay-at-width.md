@@ -25,6 +25,9 @@ The simulator, with nine nodes, of which two holders of one part are lost at dep
 | Both lose their power | 1.31 | 1.01 | 1.12 |
 | Both pause, and one returns after 20 s | 0.20 | 0.32 | 0.23 |
 
+Those runs had no wait for the holders, which adds 0.1. A later draw of the timing gave 1.53 for positions: **such a replay can still be a tenth slower than a new start,** which the loss of a minority never chooses.
+With neither partitions nor the conversion's samples, four of the first six cases of `LongReplayTest` do not end within ten simulated minutes.
+
 ## A node that returns
 
 `ReturnMonitor` keeps the listings while a replay runs. It lists each node that becomes reachable, plans again, and ends the attempt only if that halves the rest of the replay.
@@ -49,6 +52,9 @@ One machine with 32 cores and a load of 80 to 300, so the waits and the CPU time
 
 The CPU time is the sum of each round's busiest member. **Wrong guess: listings and plans dominate.** The invitation did: the first silent machine ends the attempt, and the driver then awaited the others
 for the whole timeout, although the heartbeats had given them up after 1 s. It now stops awaiting dead nodes.
+
+With that, 100 nodes on six cores searched `tray-1-1-step` as matrices in 13.2 s. Ten adjacent ones that paused for 8 s at half of the positions made it 18.5 s, and the loss of ten with the driver 18.6 s.
+The invitation took 0.7 s, and the replay of 28 depths 2 s. These are single runs.
 
 After a partition of 40 of 100 nodes for 40 s, two jobs that began a minute later had no recovery. No run here had the bytes of `stairwell-piece`, whose sources lie with the few neighbors of the lost machines.
 
