@@ -30,6 +30,8 @@ The others were not built. The claim version is a separate part of the version b
 Let L be an unconfirmed record of an earlier release on node 2, which was absent from the upgrade. A claim succeeds on nodes 0 and 1, and its job record reaches only node 0, which is then cut off.
 Node 2 returns, a read commits and shows L, and node 0's record later replaces it. If the claim record outranked L, the mirror case would lose a shown L to a claim on a minority. A reader that sees
 the claim on one node and L on another cannot tell the cases apart, because the earlier release's write obeyed no promise. It takes two interrupted requests of one key, one on each side of an upgrade without all nodes.
+Three further designs fail by argument, and were not built. A reader that raises L above the job record replaces a job that was committed just after its read. A reader that refuses until node 0 returns
+denies a connected majority its job, and has no evidence once anti-entropy has replaced the claim by L. A write-back that obeys the promises needs them on disk, which adds a sync to every submission with a key.
 `spec/claims.pml` excludes exactly this window (`IS_READABLE`).
 
 An import that cancels a job which exists with the same submission time can also take effect after its 503, like a cancellation. That is the request's own effect, and was allowed when it was made.

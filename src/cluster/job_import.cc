@@ -20,14 +20,14 @@ constexpr Duration kImportCheckRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-void JobImport::Operation::plan_writes() {
+void JobImport::Operation::plan_writes(bool follows_store_loss) {
   RecordsById merged_records = stored_records;
   std::set<JobId> changed_ids;
   for (const Record& record : records) {
     if (written_ids.contains(record->id)) continue;
     Record& current = merged_records[record->id];
-    if (Record merged =
-            merge_imported_record(record, current, merged_records[get_partner_id(*record)])) {
+    if (Record merged = merge_imported_record(
+            record, current, merged_records[get_partner_id(*record)], follows_store_loss)) {
       current = std::move(merged);
       changed_ids.insert(record->id);
     }
@@ -76,7 +76,7 @@ void JobImport::plan_pass(const OperationPointer& operation,
     if (record) operation->stored_records[record->id] = record;
   }
   try {
-    operation->plan_writes();
+    operation->plan_writes(context_.replica.has_store_loss());
   } catch (const InputError& error) {
     return reject_import(operation, error.what());
   }

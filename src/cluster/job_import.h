@@ -38,7 +38,7 @@ class JobImport {
     std::vector<Record> other_records{};
 
     // Sets the writes from `stored_records`. Throws InputError.
-    void plan_writes();
+    void plan_writes(bool follows_store_loss);
   };
   using OperationPointer = std::shared_ptr<Operation>;
 

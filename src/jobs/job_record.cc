@@ -247,10 +247,12 @@ stored::JobRecord parse_fields(const StoredRecord& record) {
   return fields;
 }
 
-Record reset_provenance(const Record& record, bool is_imported, std::uint8_t claim_version) {
+Record reset_provenance(const Record& record, bool is_imported, std::uint8_t claim_version,
+                        bool follows_store_loss) {
   stored::JobRecord fields = parse_fields(*record);
   if (fields.is_imported() == is_imported && fields.claim_version() == claim_version &&
-      !fields.is_reusable() && !has_searched_result(record->version)) {
+      fields.follows_store_loss() == follows_store_loss && !fields.is_reusable() &&
+      !has_searched_result(record->version)) {
     return record;
   }
   if (has_searched_result(record->version))
@@ -258,6 +260,7 @@ Record reset_provenance(const Record& record, bool is_imported, std::uint8_t cla
   fields.clear_is_reusable();
   fields.set_is_imported(is_imported);
   fields.set_claim_version(claim_version);
+  fields.set_follows_store_loss(follows_store_loss);
   return encode_record(std::move(fields), record->version.state);
 }
 
@@ -301,6 +304,14 @@ Record merge_record_pair(const Record& first, const Record& second) {
   const Record& lower = is_ascending ? first : second;
   const Record& higher = is_ascending ? second : first;
   if (is_tombstone(higher)) return merge_into_tombstone(higher, lower);
+  if (can_raise_claim_version(get_version(lower), get_version(higher)) &&
+      parse_fields(*higher).follows_store_loss()) {
+    record_probe("records_claim_version_raised");
+    stored::JobRecord raised = parse_fields(*lower);
+    raised.set_claim_version(kClaimVersion);
+    raised.set_follows_store_loss(!is_tombstone(lower));
+    return merge_record_pair(encode_record(std::move(raised), lower->version.state), higher);
+  }
   if (get_version(lower).state != RecordState::kComplete ||
       higher->version.state != RecordState::kComplete || lower->version == higher->version ||
       lower->version.claim_version != higher->version.claim_version ||

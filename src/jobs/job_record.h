@@ -60,7 +60,7 @@ stored::JobRecord parse_fields(const StoredRecord& record);
 // Returns `record` with the given fields, and without is_reusable and kSearchedGenerationBit. The
 // defaults are those of an export.
 Record reset_provenance(const Record& record, bool is_imported = false,
-                        std::uint8_t claim_version = 0);
+                        std::uint8_t claim_version = 0, bool follows_store_loss = false);
 
 // Returns `record`, or an equivalent one that has each piece label once if it exceeds
 // kMaxRecordBytes. Only release 0.4.0 and earlier wrote such records.
@@ -72,8 +72,15 @@ bool are_equal_puzzles(const std::string& first, const std::string& second);
 // Compares everything but the statistics.
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
+// Returns true if only its claim_version keeps the ended record of `lower` from replacing `higher`.
+inline bool can_raise_claim_version(const RecordVersion& lower, const RecordVersion& higher) {
+  return lower.claim_version < higher.claim_version && is_ended_state(lower.state) &&
+         lower.state >= higher.state;
+}
+
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
 // their results differ, unless their claim_version or kSearchedGenerationBit differs too.
+// An ended record of claim_version 0 merges as an equal with one that has follows_store_loss.
 // Commutative; either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
 
@@ -94,6 +101,10 @@ Record decode_claimed_record(const StoredRecord& claim);
 inline bool is_claim_record(const StoredRecord& record) {
   return record.version.state == RecordState::kAbsent;
 }
+
+// The claim record of this ID exists once the operator has ended a wait for stores, which can have
+// held the only copies of committed records. No job has this ID.
+inline constexpr JobId kStoreLossRecordId{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
 
 // A revocation record has the form of a claim record, so that no list, count or export includes it.
 // No job has its ID, so nothing replaces it.

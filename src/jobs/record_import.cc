@@ -36,7 +36,7 @@ void check_imported_solution(const StoredRecord& solution, const StoredRecord& j
 }
 
 Record merge_imported_record(const Record& imported, const Record& stored,
-                             const Record& stored_partner) {
+                             const Record& stored_partner, bool follows_store_loss) {
   const RecordState state = imported->version.state;
   const bool is_solution = imported->summary.is_solution_record;
   // A quarantined solution record shows nothing, but would outrank a searched one.
@@ -45,7 +45,8 @@ Record merge_imported_record(const Record& imported, const Record& stored,
     // A searched solution has the claim_version of its job, and must outrank this one.
     return reset_provenance(
         imported, is_solution || state == RecordState::kFailed || state == RecordState::kCancelled,
-        is_solution && stored_partner ? stored_partner->version.claim_version : kClaimVersion);
+        is_solution && stored_partner ? stored_partner->version.claim_version : kClaimVersion,
+        follows_store_loss && !is_tombstone(imported));
   }
   if (is_tombstone(stored)) return nullptr;
   if (is_tombstone(imported)) {
@@ -95,7 +96,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   fields.set_submitted_by(stored_fields.submitted_by());
   fields.set_priority(stored_fields.priority());
   return reset_provenance(encode_record(std::move(fields), state), stored_fields.is_imported(),
-                          stored->version.claim_version);
+                          stored->version.claim_version, stored_fields.follows_store_loss());
 }
 
 }  // namespace neroli

@@ -9,9 +9,10 @@ namespace neroli {
 // job of a solution record. Both can be null. A stored job keeps its submission time, name, tag and
 // priority, and its whole record if it is complete, or unfinished and from another submission. No
 // imported result is reusable. Throws InputError if `imported` contradicts the job, has a result
-// for an unfinished job, or is the tombstone of a job that exists.
+// for an unfinished job, or is the tombstone of a job that exists. A new record gets
+// `follows_store_loss`.
 Record merge_imported_record(const Record& imported, const Record& stored,
-                             const Record& stored_partner);
+                             const Record& stored_partner, bool follows_store_loss);
 
 // Returns the ID of the solution record of a job, and conversely.
 JobId get_partner_id(const StoredRecord& record);

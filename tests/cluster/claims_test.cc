@@ -174,6 +174,34 @@ TEST_F(ClaimsTest, RecordOfAnEarlierReleaseChangesNoLaterJob) {
   }
 }
 
+TEST_F(ClaimsTest, RecordOfAnEarlierReleaseReturnsAfterTheLossOfAMajority) {
+  for (const RecordState state : kEndedStates) {
+    for (const bool is_imported : {false, true}) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(state) << " " << is_imported);
+      cluster_.emplace(3);
+      for (const NodeId node : {0, 1, 2}) cluster_->simulator.crash_node(node);
+      store_earlier_record(2, create_other_record(state));
+      cluster_->may_bootstrap = false;
+      for (const NodeId node : {0, 1}) {
+        cluster_->get_store(node) = {};
+        cluster_->simulator.start_node(node);
+      }
+      cluster_->simulator.run_for(5s);
+      for (const NodeId node : {0, 1})
+        cluster_->get_service(node).recover_without_nodes({2}, /*may_bootstrap=*/true);
+      cluster_->simulator.run_for(5s);
+      if (is_imported) {
+        get_value(import_record(0, create_other_record(RecordState::kFailed)));
+      } else {
+        get_value(cluster_->submit_jobs(0, {submission_}));
+      }
+      cluster_->simulator.start_node(2);
+      cluster_->simulator.run_for(10s);
+      expect_unchanged_job(convert_to_job(*create_other_record(state)));
+    }
+  }
+}
+
 // A known issue; journal/claims.md shows why no order of the records avoids it.
 TEST_F(ClaimsTest, ShownRecordOfAnEarlierReleaseOutlastsARefusedSubmission) {
   cluster_->simulator.crash_node(2);

@@ -234,6 +234,10 @@ void CatchUp::apply_action(CatchUpAction action, std::size_t store_count) {
   const bool has_empty_majority = action == CatchUpAction::kWaitForOperator;
   if (!std::exchange(context_.metrics.has_empty_majority, has_empty_majority) && has_empty_majority)
     spdlog::warn("this node waits for the operator{}", format_start_advice({}, has_empty_majority));
+  // This write precedes those of the action, which can make the node ready.
+  if (attempt_->recovery && action > CatchUpAction::kWaitForOperator)
+    replica.merge_records({create_claim_record(kStoreLossRecordId, /*term=*/1)},
+                          [](bool /*is_synced*/) {});
   switch (action) {
     case CatchUpAction::kRetry:
     case CatchUpAction::kWaitForOperator:

@@ -103,6 +103,9 @@ class Replica {
   // Also true for a record that has arrived but is not synced, because the disk may be full of
   // that job's files. If the record is dropped, that holds until the next catch-up.
   [[nodiscard]] bool is_job_ended(const JobId& id) const;
+  [[nodiscard]] bool has_store_loss() const {
+    return get_stored_version(kStoreLossRecordId) != RecordVersion{};
+  }
   // True if an ended record above the stored one has arrived, with the same lifetime.
   [[nodiscard]] bool has_unsynced_end(const JobId& id) const {
     return unsynced_ends_.contains(id) || dropped_ends_.contains(id);

@@ -155,7 +155,8 @@ std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& up
   bool has_tombstone = false;
   for (const auto& [id, merge] : update.merges) {
     Record record = merge.record;
-    if (is_result_state(merge.stored_version.state)) {
+    if (is_result_state(merge.stored_version.state) ||
+        can_raise_claim_version(merge.stored_version, record->version)) {
       record = merge_record_pair(record,
                                  read_indexed_records(store, {{id, merge.stored_version}}).front());
     }

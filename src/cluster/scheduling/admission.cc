@@ -194,6 +194,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   stored::JobRecord fields;
   fields.set_id(encode_job_id(id));
   fields.set_claim_version(kClaimVersion);
+  fields.set_follows_store_loss(context_.replica.has_store_loss());
   fields.set_name(submission.name);
   fields.set_tag(submission.tag);
   fields.set_owner(submission.owner);

@@ -66,7 +66,9 @@ Record create_solution_record(const StoredRecord& job_record, const stored::Resu
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
   fields.set_solved_job_id(encode_job_id(job_record.id));
-  fields.set_canonical_puzzle(parse_fields(job_record).canonical_puzzle());
+  const stored::JobRecord job_fields = parse_fields(job_record);
+  fields.set_canonical_puzzle(job_fields.canonical_puzzle());
+  fields.set_follows_store_loss(job_fields.follows_store_loss());
   fields.set_owner(job_record.summary.owner);
   fields.set_claim_version(job_record.version.claim_version);
   fields.set_solution_only(true);
