@@ -57,15 +57,13 @@ void TokenRevocations::read_revocation(const std::string& token_digest,
       lease != lease_end_times_.end() && start_time < lease->second) {
     return callback(false);
   }
-  replicator_.commit_proposals({{.id = compute_revocation_record_id(token_digest),
-                                 .record = nullptr,
-                                 .includes_claim = true}},
-                               {}, [=, this](const auto& records) {
-                                 if (!records) return callback(create_unavailable_error(context_));
-                                 if (records->front()) revoked_digests_.insert(token_digest);
-                                 lease_end_times_[token_digest] = start_time + kTokenLeaseDuration;
-                                 callback(is_token_revoked(token_digest));
-                               });
+  replicator_.read_records({compute_revocation_record_id(token_digest)},
+                           [=, this](const auto& records) {
+                             if (!records) return callback(create_unavailable_error(context_));
+                             if (records->front()) revoked_digests_.insert(token_digest);
+                             lease_end_times_[token_digest] = start_time + kTokenLeaseDuration;
+                             callback(is_token_revoked(token_digest));
+                           });
 }
 
 }  // namespace neroli

@@ -376,7 +376,9 @@ JobId compute_revocation_record_id(std::string_view token_digest) {
 }
 
 Record create_revocation_record(std::string_view token_digest) {
-  return create_claim_record(compute_revocation_record_id(token_digest), /*term=*/1);
+  StoredRecord record;
+  record.id = compute_revocation_record_id(token_digest);
+  return create_tombstone(record);
 }
 
 JobId compute_result_claim_id(const JobId& job_id) {

@@ -106,10 +106,13 @@ inline bool is_claim_record(const StoredRecord& record) {
 // held the only copies of committed records. No job has this ID.
 inline constexpr JobId kStoreLossRecordId{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
 
-// A revocation record has the form of a claim record, so that no list, count or export includes it.
-// No job has its ID, so nothing replaces it.
+// A revocation record has the form of a tombstone without a submission time, so that a backup has
+// it, and no list. No job has its ID.
 JobId compute_revocation_record_id(std::string_view token_digest);
 Record create_revocation_record(std::string_view token_digest);
+inline bool is_revocation_record(const StoredRecord& record) {
+  return record.version.state == RecordState::kDeleted && record.submitted_at_us == 0;
+}
 
 // The claim of this ID chooses the result that a failed or cancelled job takes from an import.
 JobId compute_result_claim_id(const JobId& job_id);

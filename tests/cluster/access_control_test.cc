@@ -145,9 +145,9 @@ TEST(TokenRevocationTest, AdoptedRevocationSurvivesTheLossOfEveryDiskInTurnAndIs
     EXPECT_TRUE(cluster.get_service(node).is_token_revoked("digest")) << "node=" << node;
   }
   EXPECT_FALSE(cluster.get_service(0).is_token_revoked("another digest"));
-  EXPECT_EQ(cluster.get_service(0).get_metrics().record_count, 0);
   const auto page = cluster.call_service<RecordPage>(0, &JobService::export_records, "", SIZE_MAX);
-  EXPECT_THAT(get_value(page).records, testing::IsEmpty());
+  ASSERT_EQ(get_value(page).records.size(), 1);
+  EXPECT_TRUE(is_revocation_record(*parse_exported_record(get_value(page).records[0])));
 }
 
 }  // namespace

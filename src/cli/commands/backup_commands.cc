@@ -61,8 +61,10 @@ void require_no_backup_records(const std::string& path) {
   std::error_code size_error;
   if (std::filesystem::file_size(path, size_error) == 0 || size_error) return;
   try {
-    BackupReader(path).visit_records(
-        [&](const std::string&) { throw InputError(fmt::format("the backup {} has some", path)); });
+    BackupReader(path).visit_records([&](const std::string& line) {
+      if (!is_revocation_record(*parse_exported_record(line)))
+        throw InputError(fmt::format("the backup {} has some", path));
+    });
   } catch (const InputError& error) {
     throw InputError(fmt::format("the cluster has no job, but {}; remove that file to replace it",
                                  error.what()));
@@ -78,7 +80,9 @@ class ImportTally {
  public:
   // Throws InputError if `line` does not match its checksum.
   void count_record(const Json& line) {
-    if (!parse_line(line)->summary.is_solution_record) ++job_count_;
+    const Record record = parse_line(line);
+    if (!record->summary.is_solution_record) ++job_count_;
+    if (is_revocation_record(*record)) ++revocation_count_;
   }
 
   void report_refusal(const Json& line, const std::string& cause) {
@@ -105,8 +109,8 @@ class ImportTally {
 
   [[nodiscard]] ExitStatus print_summary() const {
     fmt::print(stderr, "Imported {} jobs.\n", job_count_ - deleted_count_);
-    if (deleted_count_ > 0)
-      fmt::print(stderr, "{} deleted jobs stay deleted.\n", deleted_count_.load());
+    if (deleted_count_ > revocation_count_)
+      fmt::print(stderr, "{} deleted jobs stay deleted.\n", deleted_count_ - revocation_count_);
     if (refusal_count_ == 0) return ExitStatus::kSuccess;
     print_error(fmt::format("{} records are not imported", refusal_count_.load()));
     return ExitStatus::kFailure;
@@ -119,6 +123,7 @@ class ImportTally {
   std::list<client::JobClient> idle_clients_;
   std::atomic<std::size_t> job_count_ = 0;
   std::atomic<std::size_t> deleted_count_ = 0;
+  std::atomic<std::size_t> revocation_count_ = 0;  // Both counts above include them.
   std::atomic<std::size_t> refusal_count_ = 0;
 };
 
@@ -177,7 +182,8 @@ ExitStatus run_export(const Options& options) {
       const auto& line = record.get_ref<const std::string&>();
       backup.add_record(line);
       const Record parsed = parse_exported_record(line);
-      if (!parsed->summary.is_solution_record) ++(is_tombstone(parsed) ? deleted_count : job_count);
+      if (!parsed->summary.is_solution_record && !is_revocation_record(*parsed))
+        ++(is_tombstone(parsed) ? deleted_count : job_count);
       return true;
     });
     // Even a deleted job has a record, so this is another cluster, or it has lost its data.

@@ -193,7 +193,9 @@ std::vector<std::int64_t> RecordIndex::list_deleted_submission_times() const {
   std::vector<std::int64_t> times_us;
   for (const Bucket& bucket : buckets_) {
     for (const Entry& entry : bucket.entries) {
-      if (entry.version.state == RecordState::kDeleted && !entry.is_solution_record)
+      // A revocation record has the time 0.
+      if (entry.version.state == RecordState::kDeleted && !entry.is_solution_record &&
+          entry.submitted_at_us != 0)
         times_us.push_back(entry.submitted_at_us);
     }
   }
