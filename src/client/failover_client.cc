@@ -100,8 +100,11 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
           switch_node();
           throw BadRequestError(last_failure);
         }
-        // One node can have an old token, or its address can now belong to another cluster.
-        const bool is_refusal = response.status == 401 || response.status == 421;
+        // One node can have an old token or an earlier release, or its address can now belong to
+        // another cluster.
+        const bool is_refusal =
+            response.status == 401 || response.status == 421 ||
+            (response.status == 404 && last_failure.starts_with("no route for "));
         if (message && response.status == kStatusDeleted) throw DeletedJobError(last_failure);
         if (message && !is_refusal && !is_retryable_status(response.status))
           throw InputError(last_failure);

@@ -21,8 +21,23 @@ namespace neroli {
 namespace {
 
 constexpr mode_t kPublicMode = 0644;
+constexpr std::size_t kMaxPemSize = std::size_t{1} << 20;
 constexpr const char* kNoBootstrapLine =
     "may_bootstrap = false  # The cluster has started, so nodes without data start no other one.";
+
+// The file that is written before the others of a set, and renamed to `path` after them. It shows
+// that an interrupted command has left them, and no operator.
+std::filesystem::path get_staged_path(const std::filesystem::path& path) {
+  return path.string() + ".staged";
+}
+
+bool has_key_of_staged_certificate(const std::filesystem::path& directory) {
+  const std::filesystem::path certificate_file = get_staged_path(directory / kCertificateFileName);
+  const std::filesystem::path key_file = directory / kPrivateKeyFileName;
+  return exists(certificate_file) && exists(key_file) &&
+         is_key_pair({.certificate_pem = read_input_file(certificate_file, kMaxPemSize),
+                      .private_key_pem = read_input_file(key_file, kMaxPemSize)});
+}
 
 std::string format_key_value(std::string_view key, const std::string& value) {
   std::ostringstream stream;
@@ -219,7 +234,7 @@ void require_generated_certificate(const std::filesystem::path& directory,
         "reload`");
   }
   const int file_count = int{exists(certificate_file)} + int{exists(key_file)};
-  if (file_count == 0) return;
+  if (file_count == 0 || has_key_of_staged_certificate(directory)) return;
   if (file_count == 2 && is_generated_key_pair(read_certificate_files(config))) return;
   throw InputError(
       fmt::format("{} and {} are not a pair that neroli generated: replace them and run `cluster "
@@ -235,8 +250,17 @@ void write_new_certificate(const std::filesystem::path& directory,
   }
   if (https_hosts.empty()) return;
   const CertificateFiles files = create_self_signed_certificate(https_hosts);
+  const std::filesystem::path certificate_file = directory / kCertificateFileName;
+  const auto install_certificate = [&] {
+    replace_with_owner(certificate_file, [&] {
+      rename_file_durably(get_staged_path(certificate_file), certificate_file);
+    });
+  };
+  // The key must match one of the two certificates at every moment.
+  if (has_key_of_staged_certificate(directory)) install_certificate();
+  write_cluster_file(get_staged_path(certificate_file), files.certificate_pem, kPublicMode);
   write_cluster_file(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
-  write_cluster_file(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+  install_certificate();
 }
 
 void require_extensible_certificate(const ClusterConfig& config,
@@ -262,24 +286,28 @@ void extend_certificate(const ClusterConfig& config, const std::vector<NodeConfi
 }
 
 ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,
-                                           const std::vector<NodeConfig>& nodes) {
+                                           const std::vector<NodeConfig>& nodes,
+                                           const std::function<void()>& write_other_files) {
   validate_node_configs(nodes);
+  create_private_directory(directory);
   const std::filesystem::path config_file = directory / kClusterConfigFileName;
+  const bool is_interrupted = has_file(get_staged_path(config_file)) && !has_file(config_file);
   for (const char* name : {kClusterConfigFileName, kSecretFileName, kTokenFileName}) {
-    if (std::error_code error; std::filesystem::exists(directory / name, error)) {
+    if (!is_interrupted && has_file(directory / name)) {
       throw InputError(
           fmt::format("{} already exists; choose a new directory", (directory / name).string()));
     }
   }
-  create_private_directory(directory);
+  write_cluster_file(get_staged_path(config_file), format_config(nodes), kPublicMode);
   write_credential(directory / kSecretFileName, generate_credential());
   write_credential(directory / kTokenFileName, generate_credential());
   // An operator's own certificate and key stay.
-  if (!std::filesystem::exists(directory / kCertificateFileName) &&
-      !std::filesystem::exists(directory / kPrivateKeyFileName)) {
+  if ((!has_file(directory / kCertificateFileName) && !has_file(directory / kPrivateKeyFileName)) ||
+      has_key_of_staged_certificate(directory)) {
     write_new_certificate(directory, nodes);
   }
-  write_cluster_file(config_file, format_config(nodes), kPublicMode);
+  write_other_files();
+  rename_file_durably(get_staged_path(config_file), config_file);
   return load_cluster_config(config_file);
 }
 

@@ -73,7 +73,10 @@ void extend_certificate(const ClusterConfig& config, const std::vector<NodeConfi
 // `http.crt` and `http.key` if some node uses HTTPS. Secrets have mode 0600. Paths inside
 // cluster.toml are relative, so the directory can be copied. Throws InputError if `nodes` is
 // invalid or the directory already has a cluster.toml, and StorageError if a write fails.
-ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,
-                                           const std::vector<NodeConfig>& nodes);
+// cluster.toml appears last, after `write_other_files`; until then the call can be repeated.
+// Precondition: no other process initializes `directory`.
+ClusterConfig initialize_cluster_directory(
+    const std::filesystem::path& directory, const std::vector<NodeConfig>& nodes,
+    const std::function<void()>& write_other_files = [] {});
 
 }  // namespace neroli

@@ -189,6 +189,15 @@ class FailoverTest(MockClusterCase):
             self.replies = [(status, ERROR), (status, ERROR), create_batch_reply(202)]
             self.assertIn("scripted", self.run_neroli("submit", PARKING, expected_status=2).stderr)
 
+    def test_node_of_an_earlier_release_that_lacks_the_route_is_skipped(self):
+        no_route = 404, {"error": {"code": "not_found", "message": 'no route for "POST" "/v1"'}}
+        _, reply = create_batch_reply(200)
+        deletion = 200, reply | {"unconfirmed_nodes": [], "unconfirmed_workers": []}
+        self.replies = [no_route, deletion]
+        self.run_neroli("delete", JOB_ID)
+        self.replies = [no_route, no_route, deletion]
+        self.assertIn("no route", self.run_neroli("delete", JOB_ID, expected_status=2).stderr)
+
     def test_slow_failures_of_entries_do_not_skip_the_last_node(self):
         self.delay_seconds = 1.2
         self.replies = [create_batch_reply(503)] * 2 + [create_batch_reply(202)]

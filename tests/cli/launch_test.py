@@ -179,6 +179,28 @@ class ReloadingOldNodeHandler(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(status).encode())
 
 
+class ResizingOldNodeHandler(BaseHTTPRequestHandler):
+    """Answers once with wire protocol 4, in a resize that adds node 3."""
+
+    def do_GET(self):  # noqa: N802
+        self.server.server_close()  # Frees the port for the new node.
+        self.send_response(200)
+        self.end_headers()
+        status = {"node_id": 0, "is_healthy": True, "coordinator_id": 0, "wire_protocol_version": 4}
+        status |= {"epoch": 1, "nodes": [{"id": node_id} for node_id in range(4)]}
+        self.wfile.write(json.dumps(status).encode())
+
+
+class InterruptedCreationTest(ServiceCase):
+    def test_up_that_has_written_only_some_files_can_be_repeated(self):
+        obstacle = self.directory / "main/launch.json"
+        obstacle.mkdir(parents=True)
+        self.run_cluster("up", "--local", 1, expected_status=None)
+        self.assertTrue((self.directory / "main/secret").exists())
+        obstacle.rmdir()
+        self.start_cluster("main", 1)
+
+
 class EarlierReleaseTest(ServiceCase):
     def setUp(self):
         super().setUp()
@@ -199,6 +221,14 @@ class EarlierReleaseTest(ServiceCase):
         threading.Thread(
             target=lambda: [server.handle_request() for _ in range(2)], daemon=True
         ).start()
+        self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
+
+    def test_restart_upgrades_the_nodes_of_a_resize_that_has_not_reached_the_file(self):
+        self.addCleanup(self.run_cluster, "down")
+        nodes = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        host, port = nodes[0]["http_address"].split(":")
+        server = self.enterContext(HTTPServer((host, int(port)), ResizingOldNodeHandler))
+        threading.Thread(target=server.handle_request, daemon=True).start()
         self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
 
     def test_old_node_beside_an_upgraded_majority_blocks_no_revocation(self):

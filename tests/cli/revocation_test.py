@@ -76,6 +76,22 @@ class LocalRevocationTest(RevocationCase):
         wait_until(lambda: self.count_refusing_nodes(alice_token) == 1, "node 0 refuses the token")
         self.assertEqual(self.count_refusing_nodes(bob_token), 0)
 
+    def test_backup_restores_a_revocation_beside_an_old_token_file(self):
+        token = self.add_token("alice")
+        old_tokens = self.read_file("client_tokens")
+        self.run_cluster("revoke-token", "alice")
+        options = ("backup.json", "--config", "main/cluster.toml")
+        for _ in range(2):
+            self.assertEqual(self.run_neroli("export", *options).stderr, "Exported 0 jobs.\n")
+        self.run_cluster("down")
+        for node_id in range(3):
+            shutil.rmtree(self.directory / f"main/node-{node_id}")
+        self.write_file("main/client_tokens", old_tokens)
+        self.assert_up_waits_for_operator()
+        self.run_cluster("bootstrap")
+        self.assertEqual(self.run_neroli("import", *options).stderr, "Imported 0 jobs.\n")
+        wait_until(lambda: self.count_refusing_nodes(token) == 3, "every node refuses the token")
+
     def test_reload_refuses_a_malformed_secret(self):
         self.write_file("main/secret", "short")
         self.assertIn("secret", self.run_cluster("reload", expected_status=2).stderr)
@@ -171,6 +187,19 @@ class OwnCertificateTest(RevocationCase):
         script = """
             sed -i '/http_address/s/127.0.0.1/192.0.2.1/' main/cluster.toml
             "$0" cluster rotate token certificate --dir main
+            trap '"$0" cluster down --dir main' EXIT
+            "$0" cluster up --dir main --threads 1 --memory 256MiB
+        """
+        self.assertIn("https://", self.run_with_public_address(script))
+
+    def test_rotation_that_has_replaced_only_the_key_can_be_repeated(self):
+        script = """
+            sed -i '/http_address/s/127.0.0.1/192.0.2.1/' main/cluster.toml
+            "$0" cluster rotate certificate --dir main
+            cp main/http.crt old.crt
+            "$0" cluster rotate certificate --dir main
+            mv main/http.crt main/http.crt.staged && mv old.crt main/http.crt
+            "$0" cluster rotate certificate --dir main
             trap '"$0" cluster down --dir main' EXIT
             "$0" cluster up --dir main --threads 1 --memory 256MiB
         """

@@ -338,6 +338,18 @@ class SshTest(SshCase):
         mappings = Path(f"/proc/{process_id}/maps").read_text()
         self.assertIn(f"{self.remote_directory}/127.0.0.1/libhwy", mappings)
 
+    def test_copy_syncs_each_file_before_its_rename_and_the_directory_after_it(self):
+        self.start_hosts(["127.0.0.1"])
+        log = self.directory / "calls"
+        for name in ("sync", "mv"):
+            script = f'#!/bin/sh\necho {name} "$@" >>{log}\nexec {shutil.which(name)} "$@"\n'
+            self.write_file(f"bin/{name}", script).chmod(0o755)
+        self.wrap_ssh('shift $(($# - 1)); exec sh -c "$1"')
+        self.run_cluster("rotate", "secret")
+        self.assertRegex(
+            log.read_text(), r"sync .*staging/secret(.*\n)+mv .* secret\n(.*\n)*sync -- \.\n"
+        )
+
     def test_interrupted_copy_keeps_the_installed_files(self):
         self.start_hosts(HOSTS)
         self.wrap_ssh('head -c 1000000 | "$ssh" "$@"')

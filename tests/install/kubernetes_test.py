@@ -182,6 +182,18 @@ class KubernetesTest(CommandTest):
             wait_until(lambda index=index: self.is_node_ready(index), f"node {index} is ready")
         wait_until(lambda: self.count_workers() == len(workers), "the workers have found the nodes")
 
+        # A pod with a new secret cannot join the others, so the guide deletes all at once.
+        self.write_file("bin/ssh", "#!/bin/sh\nexit 255\n").chmod(0o755)
+        self.environment["PATH"] = f"{self.directory / 'bin'}:{self.environment['PATH']}"
+        self.run_neroli("cluster", "rotate", "secret", "--dir", "cluster", expected_status=3)
+        self.stop_pod(WORKERS, workers.pop())
+        for process in nodes:
+            self.stop_pod(NODES, process)
+        nodes = [self.start_pod(NODES, "neroli", index) for index in node_indices]
+        self.start_pod(WORKERS, "neroli-worker", 0)
+        wait_until(lambda: all(map(self.is_node_ready, node_indices)), "all nodes are ready")
+        wait_until(lambda: self.count_workers() == 1, "the new worker has joined")
+
         # This is also the Python client's test of HTTPS.
         sys.path.insert(0, str(REPOSITORY / "clients/python"))
         import neroli

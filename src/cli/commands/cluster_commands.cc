@@ -58,6 +58,12 @@ bool selects_all_nodes(const Options& options) {
   return options.cluster.node_ids.empty() && !options.cluster.is_this_host;
 }
 
+// An interrupted resize leaves the file so, and its repetition needs the old nodes to run this
+// release.
+bool is_one_epoch_behind(const ClusterConfig& config, std::span<const NodeStatus> statuses) {
+  return std::ranges::max(statuses, {}, &NodeStatus::epoch).epoch == config.epoch + 1;
+}
+
 // Returns whether the healthy nodes outside `excluded_ids` are a majority. Running nodes get
 // kReconnectTimeout, because a new secret or another node's restart makes them briefly unhealthy.
 bool wait_for_other_majority(const ClusterConfig& config, std::span<const NodeId> excluded_ids) {
@@ -211,9 +217,7 @@ ExitStatus run_cluster_up(const Options& options) {
   const bool needs_current_list = exists && selects_all_nodes(options);
   if (needs_current_list) {
     const std::vector<NodeStatus> statuses = probe_all_nodes(config);
-    // An interrupted resize leaves the file one epoch behind, and its repetition needs the old
-    // nodes.
-    if (std::ranges::max(statuses, {}, &NodeStatus::epoch).epoch != config.epoch + 1)
+    if (!is_one_epoch_behind(config, statuses))
       require_current_node_list(cluster, *launcher, statuses);
   }
   if (!start_nodes(cluster, *launcher, options, node_ids)) {
@@ -268,8 +272,9 @@ ExitStatus run_cluster_restart(const Options& options) {
   const bool is_partial = node_ids.size() < node_count;
   const std::vector<NodeStatus> statuses = probe_all_nodes(cluster.config);
   bool is_incompatible = has_incompatible_node(statuses, /*ignores_minority=*/is_partial);
+  if (!is_incompatible || !is_one_epoch_behind(cluster.config, statuses))
+    require_current_node_list(cluster, *launcher, statuses);
   // Every node gets the directory's credentials, also with --id.
-  require_current_node_list(cluster, *launcher, statuses);
   launcher->require_current_credentials(cluster.config.list_ids());
   if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);

@@ -166,10 +166,13 @@ ManagedCluster create_managed_cluster(const Options& options) {
   for (NodeConfig& node : nodes) {
     node.data_directory = get_requested_data_directory(cluster_options, node.id);
   }
-  cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
   apply_launch_options(options, cluster.settings);
   cluster.settings.is_new = true;
-  save_launch_settings(cluster_options.directory, cluster.settings);
+  create_private_directory(cluster_options.directory);
+  const UniqueDescriptor lock = lock_cluster_directory(cluster_options.directory);
+  initialize_cluster_directory(cluster_options.directory, nodes, [&] {
+    save_launch_settings(cluster_options.directory, cluster.settings);
+  });
   return open_managed_cluster(options);
 }
 

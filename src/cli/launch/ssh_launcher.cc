@@ -113,7 +113,7 @@ class SshLauncher final : public NodeLauncher {
     LaunchSettings remote_settings;
     remote_settings.is_host_copy = true;
     const std::string settings_script = fmt::format(
-        "echo {0} >.staging/{1}; mv -f .staging/{1} {1}; ",
+        "echo {0} >.staging/{1}; sync .staging/{1}; mv -f .staging/{1} {1}; ",
         quote_for_shell(boost::erase_all_copy(format_launch_settings(remote_settings), "\n")),
         kLaunchSettingsFileName);
     return visit_hosts(node_ids, [&](const HostNodes& nodes) {
@@ -208,8 +208,8 @@ class SshLauncher final : public NodeLauncher {
   }
 
   // Runs `script` in the host's directory, and `first_script` there before the copy. The files
-  // replace the previous ones only once all are complete, so a full disk or a lost connection
-  // damages none.
+  // replace the previous ones only once all are synced, so a full disk, a lost connection or a
+  // power failure damages none.
   void copy_files_and_run(const std::string& host, const std::string& script,
                           const std::string& first_script = {}) {
     if (const std::lock_guard lock(mutex_); !archive_) create_archive();
@@ -220,7 +220,8 @@ class SshLauncher final : public NodeLauncher {
                kListTimeout);
     run_script(host,
                fmt::format("umask 077; cd -- {0}; rm -rf .staging; {3}mkdir .staging; "
-                           "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
+                           "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; "
+                           "find .staging -type f -exec sync {{}} +; {1}{2}",
                            directory, install_script_, script, first_script),
                kCopyTimeout, get_archive_path());
   }
@@ -264,7 +265,13 @@ class SshLauncher final : public NodeLauncher {
         install_script_ += fmt::format("rm -f -- {}; ", quote_for_shell(name.string()));
       }
     }
-    for (const std::filesystem::path& name : names) add_file(cluster_.directory, name, name);
+    std::set<std::string> directories = {"."};
+    for (const std::filesystem::path& name : names) {
+      add_file(cluster_.directory, name, name);
+      for (auto parent = name.parent_path(); !parent.empty(); parent = parent.parent_path())
+        directories.insert(quote_for_shell(parent.string()));
+    }
+    install_script_ += fmt::format("sync -- {}; ", fmt::join(directories, " "));
     const ProcessResult result = run_process(arguments);
     if (result.has_succeeded) return;
     archive_.reset();
