@@ -130,7 +130,14 @@ CONFIGURATIONS = {
         "OMIT_FILE_REMOVAL_BEFORE_HEALTH",
         "OMIT_DIGEST_MAJORITY",
     ],
-    "external_holders": ["", "OMIT_ENTRY", "OMIT_FILE_LIST", "OMIT_GRANTS_DURING_POLL"],
+    "external_holders": [
+        "",
+        "OMIT_ENTRY",
+        "OMIT_FILE_LIST",
+        "OMIT_GRANTS_DURING_POLL",
+        "OMIT_COMMIT_BEFORE_SHARE",
+    ],
+    "store_loss": ["", "OMIT_RAISE", "OMIT_LOSS_RECORD"],
     "seed_snapshot": ["", "OMIT_SEPARATE_ROLE", "OMIT_OLDER_DEPTH", "OMIT_FILTER_OF_PARTIAL_RUNS"],
     "drain": [
         "",

@@ -3,13 +3,13 @@
  *
  * Property: a deletion that does not name the worker finds no file of the job on it.
  *
- * The worker can stop answering at any time, and is then unlisted. The coordinator writes an entry
- * beside the grant of a share, and a worker stays listed for longer than that write takes. A
- * coordinator that fails during the write, just before the worker leaves, is not covered.
+ * The worker can stop answering at any time, and is then unlisted. The coordinator can fail at any
+ * time, so it sends a share only once the entry is committed.
  */
 
 bool is_granted;      /* The worker is in the job's share. */
 bool is_grant_unsaved;
+bool is_share_sent;
 bool was_granted; /* At any time since the last poll began. */
 bool has_entry;
 bool has_files;
@@ -27,10 +27,16 @@ end:
       was_granted = true
 #endif
     }
-  :: d_step { is_granted && !is_deleted -> has_files = true }
-  :: is_granted = false /* The files can outlast the share. */
+#ifdef OMIT_COMMIT_BEFORE_SHARE
+  :: d_step { is_granted -> is_share_sent = true }
+#else
+  :: d_step { is_granted && has_entry -> is_share_sent = true }
+#endif
+  :: d_step { is_share_sent && is_listed && !is_deleted -> has_files = true }
+  :: d_step { is_granted = false; is_share_sent = false } /* The files can outlast the share. */
+  :: is_grant_unsaved = false /* The coordinator fails. */
   :: d_step { is_listed && !is_granted -> has_files = false }
-  :: d_step { is_listed && !is_grant_unsaved -> is_listed = false }
+  :: is_listed = false
   :: is_listed = true
   :: d_step { is_grant_unsaved -> has_entry = true; is_grant_unsaved = false }
   :: d_step { /* A listed worker is asked, and deletion.pml covers its confirmation. */

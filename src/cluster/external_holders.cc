@@ -68,25 +68,45 @@ void ExternalHolders::observe_record(const Record& record) {
   known_holders_ = decode_holder_record(record);
 }
 
-void ExternalHolders::handle_allocation(const std::vector<ShareClaim*>& claims) {
+void ExternalHolders::handle_allocation(std::vector<ShareClaim*>& claims,
+                                        std::function<void()> reallocate) {
   grants_.clear();
-  for (const ShareClaim* claim : claims) {
+  const std::size_t waiting_count = std::erase_if(claims, [this](const ShareClaim* claim) {
+    const SubmissionRange job{claim->rank.submitted_at_us, claim->rank.submitted_at_us};
+    bool must_wait = false;
     for (const NodeId id : claim->machine_ids) {
       const Worker* const worker = context_.environment.roster->find_worker(id);
       if (worker == nullptr) continue;
       HolderList::WorkerEntry& entry = grants_[get_worker_key(*worker)];
       entry.id = id;
-      entry.jobs.add_range({claim->rank.submitted_at_us, claim->rank.submitted_at_us});
+      entry.jobs.add_range(job);
+      must_wait |= !is_grant_committed(get_worker_key(*worker), job);
     }
-  }
+    return must_wait;
+  });
+  reallocate_ = waiting_count > 0 ? std::move(reallocate) : nullptr;
   add_worker_entries(grants_, unsaved_grants_);
   if (is_polling_ || is_saving_ || !polled_files_.empty())
     add_worker_entries(grants_, grants_since_poll_);
   update_record();
 }
 
+// The operator's request to any node can have cleared an entry since this node's last commit.
+bool ExternalHolders::is_grant_committed(const std::string& key,
+                                         const SubmissionRange& jobs) const {
+  const auto has_grant = [&](const Workers& workers) {
+    const auto entry = workers.find(key);
+    return entry != workers.end() && entry->second.jobs.contains_range(jobs);
+  };
+  return committed_workers_ && has_grant(*committed_workers_) && has_grant(known_holders_.workers);
+}
+
 void ExternalHolders::handle_view_update() {
-  if (!context_.membership.is_coordinator()) grants_.clear();
+  if (!context_.membership.is_coordinator()) {
+    grants_.clear();
+    committed_workers_.reset();
+    reallocate_ = nullptr;
+  }
   update_record();
 }
 
@@ -97,7 +117,7 @@ void ExternalHolders::update_record() {
   HolderList holders = known_holders_;
   add_worker_entries(unsaved_grants_, holders.workers);
   if (is_coordinator) add_removed_nodes(holders);
-  if (holders != known_holders_ || !polled_files_.empty()) return save_changes();
+  if (holders != known_holders_ || !polled_files_.empty() || reallocate_) return save_changes();
   unsaved_grants_.clear();
   if (!is_polling_) grants_since_poll_.clear();
   if (is_coordinator && !is_polling_ && context_.environment.clock->get_time() >= next_poll_time_)
@@ -149,19 +169,27 @@ void ExternalHolders::apply_poll_reply(const Worker& worker, const wire::Erasure
 void ExternalHolders::save_changes() {
   is_saving_ = true;
   const Workers grants = std::exchange(unsaved_grants_, {});
-  const auto edit = [this, grants, files = std::exchange(polled_files_, {})](HolderList& holders) {
+  if (committed_workers_) {
+    for (const auto& [key, entry] : polled_files_) committed_workers_->erase(key);
+  }
+  const auto edited_workers = std::make_shared<Workers>();
+  const auto edit = [this, grants, edited_workers,
+                     files = std::exchange(polled_files_, {})](HolderList& holders) {
     for (const auto& [key, entry] : files) holders.workers[key] = entry;
     if (!files.empty()) add_worker_entries(grants_since_poll_, holders.workers);
     add_worker_entries(grants, holders.workers);
     std::erase_if(holders.workers, [](const auto& entry) { return entry.second.jobs.is_empty(); });
     limit_worker_entries(*context_.environment.roster, holders);
     add_removed_nodes(holders);
+    *edited_workers = holders.workers;
   };
-  edit_record(edit, [this, grants](bool is_committed) {
+  edit_record(edit, /*fences_predecessor=*/!committed_workers_, [=, this](bool is_committed) {
     is_saving_ = false;
-    if (is_committed) return update_record();
     // The next view update repeats the write.
-    add_worker_entries(grants, unsaved_grants_);
+    if (!is_committed) return add_worker_entries(grants, unsaved_grants_);
+    if (context_.membership.is_coordinator()) committed_workers_ = std::move(*edited_workers);
+    if (const auto reallocate = std::exchange(reallocate_, nullptr)) reallocate();
+    update_record();
   });
 }
 
@@ -176,7 +204,8 @@ void ExternalHolders::add_removed_nodes(HolderList& holders) const {
     holders.removed_nodes.try_emplace(id, jobs);
 }
 
-void ExternalHolders::edit_record(const Edit& edit, const SyncCallback& callback) {
+void ExternalHolders::edit_record(const Edit& edit, bool fences_predecessor,
+                                  const SyncCallback& callback) {
   replicator_.commit_proposals({create_holder_proposal()}, {}, [=, this](const auto& records) {
     if (!records) return callback(false);
     const Record& previous = records->front();
@@ -184,16 +213,18 @@ void ExternalHolders::edit_record(const Edit& edit, const SyncCallback& callback
     const HolderList previous_holders = decode_holder_record(previous);
     HolderList holders = previous_holders;
     edit(holders);
-    if (holders == previous_holders) return callback(true);
-    const Record record = create_holder_record(holders, previous);
+    if (holders == previous_holders && !fences_predecessor) return callback(true);
+    const Record record = create_holder_record(
+        holders, get_version(previous).generation + (fences_predecessor ? 2 : 1));
     record_probe("holder_record_written");
-    replicator_.commit_proposals(
-        {create_holder_proposal(record)}, {}, [=, this](const auto& committed) {
-          if (!committed) return callback(false);
-          observe_record(committed->front());
-          committed->front()->version == record->version ? callback(true)
-                                                         : edit_record(edit, callback);
-        });
+    replicator_.commit_proposals({create_holder_proposal(record)}, {},
+                                 [=, this](const auto& committed) {
+                                   if (!committed) return callback(false);
+                                   observe_record(committed->front());
+                                   committed->front()->version == record->version
+                                       ? callback(true)
+                                       : edit_record(edit, fences_predecessor, callback);
+                                 });
   });
 }
 
@@ -224,7 +255,7 @@ void ExternalHolders::forget_absent_machines(const ServiceCallback<std::monostat
     std::erase_if(holders.workers,
                   [&](const auto& entry) { return !listed_ids.contains(entry.first); });
   };
-  edit_record(edit, [this, callback](bool is_committed) {
+  edit_record(edit, /*fences_predecessor=*/false, [this, callback](bool is_committed) {
     is_committed ? callback(std::monostate()) : callback(create_unavailable_error(context_));
   });
 }

@@ -19,9 +19,9 @@ struct AbsentMachine {
   SubmissionRange jobs;
 };
 
-// Keeps the holder record. The coordinator adds a job to a worker's entry when it grants that
-// worker to the job, and removes it once the worker has no file of it. Only the operator can clear
-// the entry of an absent machine. spec/external_holders.pml is the model.
+// Keeps the holder record. The coordinator commits a job to a worker's entry before it sends the
+// job a share with that worker, and removes it once the worker has no file of it. Only the operator
+// can clear the entry of an absent machine. spec/external_holders.pml is the model.
 class ExternalHolders {
  public:
   using MachinesCallback = std::function<void(std::optional<std::vector<AbsentMachine>>)>;
@@ -31,8 +31,8 @@ class ExternalHolders {
 
   // Takes each holder record that the replica receives or loads.
   void observe_record(const Record& record);
-  // Takes every allocation of the shares, on the coordinator.
-  void handle_allocation(const std::vector<ShareClaim*>& claims);
+  // Is the ShareServer::AllocationHandler. Removes the claims whose grants are not committed.
+  void handle_allocation(std::vector<ShareClaim*>& claims, std::function<void()> reallocate);
   void handle_view_update();
 
   // Reads the record from a majority, and passes the machines outside the roster of the call.
@@ -45,6 +45,7 @@ class ExternalHolders {
   using Workers = std::map<std::string, HolderList::WorkerEntry>;
   using Edit = std::function<void(HolderList&)>;
 
+  [[nodiscard]] bool is_grant_committed(const std::string& key, const SubmissionRange& jobs) const;
   void update_record();
   // Asks the workers whose entries have more than their grants for their files.
   void poll_workers();
@@ -52,7 +53,9 @@ class ExternalHolders {
   void save_changes();
   void add_removed_nodes(HolderList& holders) const;
   // Applies `edit` to the committed list, until the result is committed or no majority answers.
-  void edit_record(const Edit& edit, const SyncCallback& callback);
+  // With `fences_predecessor`, the result outranks the one write that an earlier coordinator can
+  // have left on a minority.
+  void edit_record(const Edit& edit, bool fences_predecessor, const SyncCallback& callback);
 
   RecordContext context_;
   Replicator& replicator_;
@@ -64,6 +67,9 @@ class ExternalHolders {
   Workers unsaved_grants_;     // Of all allocations since the last edit of the record began.
   Workers grants_since_poll_;  // Of all allocations since the last poll began, and the one before.
   Workers polled_files_;  // The jobs of the files in that poll's replies, until they are saved.
+  // The entries of this coordinator's last commit, except those that it is narrowing.
+  std::optional<Workers> committed_workers_;
+  std::function<void()> reallocate_;  // Set while a share waits for a commit.
   bool is_saving_ = false;
   bool is_polling_ = false;
   TimePoint next_poll_time_ = TimePoint::min();

@@ -4,10 +4,10 @@
 
 namespace neroli {
 
-Record create_holder_record(const HolderList& holders, const Record& previous) {
+Record create_holder_record(const HolderList& holders, std::uint32_t generation) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(kHolderRecordId));
-  fields.set_generation(get_version(previous).generation + 1);
+  fields.set_generation(generation);
   const auto add_holder = [&](NodeId id, const std::string& key, const SubmissionRange& jobs) {
     stored::Holder& holder = *fields.add_holders();
     holder.set_machine_id(id);

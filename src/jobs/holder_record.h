@@ -20,6 +20,9 @@ struct SubmissionRange {
   std::int64_t max_time_us = INT64_MIN;
 
   [[nodiscard]] bool is_empty() const { return min_time_us > max_time_us; }
+  [[nodiscard]] bool contains_range(const SubmissionRange& other) const {
+    return min_time_us <= other.min_time_us && other.max_time_us <= max_time_us;
+  }
   void add_range(const SubmissionRange& other) {
     min_time_us = std::min(min_time_us, other.min_time_us);
     max_time_us = std::max(max_time_us, other.max_time_us);
@@ -45,8 +48,7 @@ struct HolderList {
 // No job has this ID.
 inline constexpr JobId kHolderRecordId{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 
-// Returns the record that replaces `previous`, which can be null.
-Record create_holder_record(const HolderList& holders, const Record& previous);
+Record create_holder_record(const HolderList& holders, std::uint32_t generation);
 // Returns an empty list for a null record.
 HolderList decode_holder_record(const Record& record);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "jobs/holder_record.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -94,6 +95,38 @@ TEST_P(WorkerDeletionTest, WorkerWithFilesOfAnUndeletedJobIsListedAgain) {
   end_absence();
   EXPECT_TRUE(has_worker_file());
   job_.verify_result(0);
+}
+
+// The coordinator fails before any other node has received a holder record.
+TEST(WorkerHolderTest, WorkerThatLeavesWithItsCoordinatorHasNoFileOrIsNamed) {
+  Scenario scenario = create_long_job_scenario(kAbsentWorkerId + 1, /*seed=*/1);
+  scenario.options.worker_count = 1;
+  LargeJob job(scenario, get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  const NodeId coordinator_id = job.get_coordinator_id();
+  const NodeId driver_id = (coordinator_id + 1) % kAbsentWorkerId;
+  simulator.get_network().set_message_hook([](const Message& message) {
+    const bool has_record =
+        message.payload.find(encode_job_id(kHolderRecordId) + '\x18') != std::string::npos;
+    return MessageAction{.copy_count = has_record ? 0U : 1U};
+  });
+  const std::string id = job.submit_job(driver_id);
+  const auto has_file = [&] {
+    return std::ranges::any_of(simulator.get_disk(kAbsentWorkerId).take_snapshot(),
+                               [&](const auto& file) { return file.first.starts_with(id); });
+  };
+  job.wait_for_job(driver_id, [&, end_time = simulator.get_time() + 30s](const Job& /*job*/) {
+    return has_file() || simulator.get_time() > end_time;
+  });
+  simulator.crash_node(coordinator_id);
+  simulator.crash_node(kAbsentWorkerId);
+  simulator.get_network().set_message_hook(nullptr);
+  simulator.run_for(20s);
+  std::optional<Deletion> deletion;
+  job.cluster.get_service(driver_id).delete_jobs(
+      {id}, SIZE_MAX, [&](const auto& result) { deletion = std::get<Deletion>(result); });
+  ASSERT_TRUE(simulator.run_until([&] { return deletion.has_value(); }, 20s));
+  EXPECT_TRUE(!has_file() || !deletion->unconfirmed_worker_ids.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Absences, WorkerDeletionTest,

@@ -96,15 +96,15 @@ void ShareServer::send_changed_shares() {
   publish_repaying_count();
   allocate_shares(claims, membership_.list_search_machines(),
                   std::bind_front(&Membership::get_machine_capacity, &membership_));
-  on_allocation_(claims);
+  const JobId running_id = claims.empty() ? JobId{} : claims.front()->rank.id;
+  on_allocation_(claims, [this] { schedule_allocation(); });
 
   std::map<NodeId, wire::SchedulerRequest> messages;
   for (const ShareClaim* claim : claims) {
     wire::Share share;
     share.set_job_id(encode_job_id(claim->rank.id));
     share.mutable_machine_ids()->Add(claim->machine_ids.begin(), claim->machine_ids.end());
-    if (claim->machine_ids.empty())
-      share.set_blocking_job_id(format_job_id(claims.front()->rank.id));
+    if (claim->machine_ids.empty()) share.set_blocking_job_id(format_job_id(running_id));
     const std::string bytes = share.SerializeAsString();
     if (std::exchange(entries_.at(claim->rank.id).sent_share, bytes) == bytes) continue;
     *messages[claim->driver_id].mutable_shares()->add_shares() = std::move(share);

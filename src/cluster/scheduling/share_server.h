@@ -16,8 +16,9 @@ namespace neroli {
 // ShareClients. It stores nothing, and does nothing on any other node.
 class ShareServer {
  public:
-  // Receives the claims with their machines, after each allocation.
-  using AllocationHandler = std::function<void(const std::vector<ShareClaim*>&)>;
+  // Receives the claims with their machines, after each allocation. It removes those whose shares
+  // must not be sent yet, and later calls its second argument for another allocation.
+  using AllocationHandler = std::function<void(std::vector<ShareClaim*>&, std::function<void()>)>;
 
   ShareServer(Environment& environment, Gatherer& gatherer, Membership& membership,
               AllocationHandler on_allocation)
