@@ -26,8 +26,14 @@ snapshots after a mismatch. `spec/verified_input.pml` has a counterexample for e
 **Cost.** About 6 bytes per stage for each pair of members that exchanges runs, 8 per member in each output entry, and one pass over a member's run headers per round. The segment
 format is now 7, so an upgrade restarts running searches.
 
-**What remains.** A bit error in a step that exceeds `max_positions`. And a handover timeout keeps the input of a replayed step before that step ends: its deliveries
-and sources are verified, but not that the member still holds the runs that it has read for itself.
+**Two gaps that the first fix left.**
+
+| gap | fix | cost | test |
+| --- | --- | --- | --- |
+| A step ended as soon as it exceeded `max_positions`, without its digests. Misplaced runs failed a job within that limit at 4 of 10 depths; bit errors in messages never did in 20 trials. | It ends early only at twice the limit, and otherwise verifies its input first. | A job beyond the limit finishes its step, and the bitmap has twice the size. | `MemberTableTest.MisplacedRunsDoNotExceedMaxPositions` |
+| A handover kept the input of a replayed step before that step had verified it. | It keeps only the input of an ordinary step. | The next replay repeats one more step. | None: the simulator cannot remove a run from a member's memory. |
+
+A fault that adds more than `max_positions` positions to one step still fails the job. Excluding that needs the rest of the step, which the early end exists to avoid, or a second search of every job beyond its limit.
 
 **Two leads from the same review.** Neither has been seen in a run.
 

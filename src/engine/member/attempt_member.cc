@@ -104,8 +104,9 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
     counters_.is_disturbed = true;
   if (failure.cause() == wire::FAILURE_CAUSE_HANDOVER) {
     counters_.has_planned_end = true;
-    // The next replay then starts at this step, not at the one before it.
-    if (round_ && round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
+    // The next replay then starts at this step, not at the one before it. Only the end of a
+    // replayed step verifies its input.
+    if (table_ && round_ && round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
   }
   if (round_ && round_->plan.cut) {
     if (auto snapshot = round_->plan.cut->take_snapshot(/*is_last=*/true))

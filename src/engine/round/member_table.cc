@@ -181,9 +181,11 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   const std::uint64_t max_positions = context_->invite.options().max_positions();
   if (max_positions == 0 || is_reversion(state_)) return input;
   if (const auto count = phase.count_limited_positions(state_, state_.depth())) {
-    input->position_limit = std::make_shared<PositionLimit>(max_positions, *count,
-                                                            context_->space->get_key_word_count(),
-                                                            context_->node.memory_accountant);
+    // A step that ends early does not verify its input, which a fault can have enlarged. The end of
+    // the step applies the exact limit.
+    input->position_limit = std::make_shared<PositionLimit>(
+        2 * get_position_limit(max_positions), *count, context_->space->get_key_word_count(),
+        context_->node.memory_accountant);
   }
   return input;
 }

@@ -35,5 +35,49 @@ TEST(MemberTableTest, RoundFailsIfTheMemberLosesARunThatItHasWritten) {
   EXPECT_THROW(run_first_round(/*loses_run=*/true), CorruptDataError);
 }
 
+// The runs of an earlier depth replace the candidates, so the step counts their positions again.
+TEST(MemberTableTest, MisplacedRunsDoNotExceedMaxPositions) {
+  // Returns the last state, or nullopt if a round has detected the fault.
+  const auto run_search = [](std::uint64_t max_positions,
+                             std::uint64_t damaged_depth) -> std::optional<wire::SearchState> {
+    TestRunStore store;
+    NodeResources node;
+    node.memory = plan_memory(std::uint64_t{1} << 30, 1, 1, node.tuning);
+    node.run_store =
+        std::make_shared<RunStore>(*store.file_system, MemoryAccountant(), RunStore::Limits());
+    wire::Invite invite;
+    invite.set_canonical_puzzle(serialize_puzzle(generate_random_lot(1)));
+    invite.mutable_options()->set_max_positions(max_positions);
+    invite.mutable_options()->set_representation(static_cast<int>(RepresentationKind::kPositions));
+    wire::SearchState state = create_initial_state(invite);
+    state.add_members();
+    MemberTable table(std::make_shared<AttemptContext>(node, "job", invite), 0, state,
+                      PartitionPlan{});
+    while (!is_search_ended(table.get_state())) {
+      RoundPlan plan = table.plan_round();
+      for (RoundTask& task : plan.tasks) {
+        auto* const step = std::get_if<StepTask>(&task);
+        if (step != nullptr && table.get_state().depth() == damaged_depth)
+          std::swap(step->runs[kCandidateRole], step->runs[kOlderRole]);
+        TaskResult result = execute_task(*plan.input, task);
+        table.add_result(result);
+      }
+      try {
+        table.end_round(wire::RoundSummary(table.get_report()));
+      } catch (const CorruptDataError&) {
+        return std::nullopt;
+      }
+    }
+    return table.get_state();
+  };
+  const wire::SearchState complete = run_search(0, UINT64_MAX).value();
+  const std::uint64_t position_count = count_phase_positions(complete);
+  ASSERT_FALSE(has_search_failed(run_search(position_count, UINT64_MAX).value()));
+  for (std::uint64_t depth = 1; depth <= complete.depth(); ++depth) {
+    const std::optional<wire::SearchState> state = run_search(position_count, depth);
+    EXPECT_FALSE(state && has_search_failed(*state)) << "depth=" << depth;
+  }
+}
+
 }  // namespace
 }  // namespace neroli
