@@ -1,6 +1,7 @@
 // A job is deleted while a worker that has its position files is absent.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <optional>
@@ -81,6 +82,19 @@ TEST_P(WorkerDeletionTest, AbsentWorkerIsNamedAfterARestartOfAllNodesUntilItIsFo
   job_.cluster.get_service(1).forget_absent_machines([](const auto&) {});
   job_.simulator.run_for(2s);
   EXPECT_THAT(delete_jobs({id_}).unconfirmed_worker_ids, testing::IsEmpty());
+}
+
+// A known issue: release 0.5.0 has no holder record.
+TEST_P(WorkerDeletionTest, WorkerThatLeftBeforeTheUpgradeIsNamed) {
+  start_absence();
+  for (NodeId node = 0; node < kAbsentWorkerId; ++node) job_.simulator.crash_node(node);
+  for (NodeId node = 0; node < kAbsentWorkerId; ++node) {
+    job_.cluster.stores[node].erase_record(kHolderRecordId);
+    job_.simulator.start_node(node);
+  }
+  job_.simulator.run_for(10s);
+  const Deletion deletion = delete_jobs({id_});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion.unconfirmed_worker_ids.size(), 1), "unconfirmed");
 }
 
 TEST_P(WorkerDeletionTest, WorkerThatLeavesAfterTheRemovalOfItsFilesIsNotNamed) {
