@@ -75,6 +75,7 @@ describes the current release.
 | [Replay](replay.md), [at width](replay-at-width.md) | How does a failure cost only what it lost? |
 | [Streamed replay](streamed-replay.md), [rented workers](rented-workers.md) | Which recovery is cheapest, and where do copies survive? |
 | [Draining](draining.md), [release rule](release-rule.md) | How does a member leave without a pause, which ones should, and when may it exit? |
+| [Full disks](full-disks.md) | What happens when a spill finds no space? |
 | [Leaving within a step](leaving-within-a-step.md), [sequential spill](sequential-spill.md) | What if a depth takes minutes, or exceeds the memory and the disk? |
 | [Job records](job-records.md), [claims](claims.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |

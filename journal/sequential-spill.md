@@ -39,6 +39,23 @@ The unfinished runs had counted 68% and 89% of their positions, and their last c
 | Matrices at 64 MiB | The plan and the steppers leave almost nothing for runs, so about 30 GB pass the disk in a search of 16 s. |
 | Large matrices | Spilled tables are written once and read at every depth. The first billion positions of `sliding-step-40g` read 43 GB for 13 GB written, with 400 MiB. Untried: storing the neighbor lists that bands share only once. |
 
+### A profile after 0.5.0
+
+`perf`, with the page cache unlimited and the machine overloaded, so only the CPU times compare.
+
+| search | MiB: needed, given | CPU seconds: in memory, spilled | bytes spilled |
+| --- | --- | --- | --- |
+| `tray-1-1-step`, matrices | 486, 64 | 18, 36 | 7.5 GB |
+| `parking-slide-140g`, labels | 2,544, 240 | 55, 99 | 24 GB, or 345 per expanded label |
+| `parking-slide-2g`, labels | 269, 64 | 5.5, 14 | 2.8 GB, or 358 per expanded label |
+
+The profiles are flat. The kernel takes 18 to 34%, checksums 6 to 11%, and clearing and moving the buffers 5 to 8%. Three of four threads were runnable in the second search, so
+the admission no longer serializes labels. Without a limit on the cache, these take under three times as long, and the rest of the 4 to 7 times is the disk.
+`parking-slide-30g` with 100 MiB was worse: 100 s instead of 20. In the third search, the time outside the kernel and the libraries doubles too, probably because the further prefix bits give more buckets, each with its dictionary.
+
+**No change was made.** No single item exceeds the noise of these runs. A label and its candidates have about 150 bytes, so only a step that passes unchanged buckets on, without writing them again,
+could halve the traffic. Compression, at about 0.7 GB/s per thread, is slower than this disk. `known_bug_label_spill_traffic` shows the traffic.
+
 ## What failed
 
 - To give the candidates their batch, a spill first evicted other memory. At 64 MiB that hit the steppers, and doubled the system time of matrices with page faults. It now needs 64 MiB for runs.
@@ -59,11 +76,11 @@ Both balancers follow the target shares, so a member's share is limited by its s
 then still left `parking-slide-2g` at depth 57: the log took three times the space of the runs, and ranges move three depths late. Now only a quarter of the disk counts, with a factor of 2.
 With 300 MiB, that node used 261, expanded 13% of the positions, and the job had no recovery. The case of 150 MiB was not run again.
 
-**Not built.** A node whose spill fails nevertheless leaves with all its ranges. Keeping a part needs a replay that moves the rest before the first step.
+A node whose spill fails nevertheless [leaves and returns](full-disks.md).
 
 ## The trace
 
-The depths that a trace computes again may now take half of the memory for runs instead of 32 MiB. Those of `known_bug_trace_restart` exceed a node of 64 MiB even so.
+The depths that a trace computes again may now take half of the memory for runs instead of 32 MiB. Larger ones need [pruning](bugs/trace-restart-behind-bottleneck.md).
 
 ## The rules of spilling
 

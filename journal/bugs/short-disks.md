@@ -33,7 +33,4 @@ have halved, and each new one is offered again to the nodes that have refused th
 | An oversized job started again forever while a worker kept restarting. | New starts had no bound, and each new worker counted as a disturbance. | There are at most three, and a new worker is none. |
 | After a shortage of 1.4 s on all nodes, one worker ran the rest of the search alone. | An idle driver skipped the retry after 30 s. | It retries by a handover, with a delay that doubles. |
 
-**What remains.** A full disk still excludes its node, so the cascade still happens and costs time. In a setting where even an undisturbed search fills a disk, whether the job completes depends on timing.
-
-Nodes that are full before a search has spread still fail its job beside workers with room, as on 0.5.0: without a snapshot, the search starts on the driver alone. I did not try a fix. It would have to request a share of
-two machines for a tiny frontier, and let a worker choose the first representation. `known_bug_full_nodes_beside_workers` shows it.
+**What remained.** A full disk still excluded its node, and nodes that were full before a search had spread failed its job beside workers with room. See [full disks](../full-disks.md).

@@ -10,6 +10,7 @@ endfunction()
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(large_reply_memory deterministic "peak RSS" large_reply_memory.py)
 add_known_bug(failed_allocation timing "bad_alloc" failed_allocation.py)
+add_known_bug(label_spill_traffic deterministic "bytes_per_label" label_spill_traffic.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 

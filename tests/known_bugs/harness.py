@@ -72,31 +72,15 @@ def run_neroli(*arguments, check=True):
     return process
 
 
-def write_puzzle(puzzle):
-    path = Path(tempfile.mkdtemp()) / "puzzle.json"
-    path.write_text(json.dumps(puzzle))
-    return path
-
-
-def solve_puzzle(puzzle, *options):
-    """Returns the ended job of `neroli solve`."""
-    process = run_neroli(
-        "solve", write_puzzle(puzzle), "--json", "--threads", 1, *options, check=False
-    )
-    require_condition(process.stdout, f"solve printed no job: {process.stderr}")
-    return json.loads(process.stdout)
-
-
 class Cluster:
     """Starts one node for each --memory value of `memory_sizes`."""
 
-    def __init__(self, memory_sizes, thread_count=1, base_port=BASE_PORT, node_options=()):
+    def __init__(self, memory_sizes, thread_count=1, base_port=BASE_PORT):
         self.memory_sizes, self.thread_count, self.base_port = memory_sizes, thread_count, base_port
         self.node_ids = list(range(len(memory_sizes)))
         self.directory = Path(tempfile.mkdtemp())
         self.config_path = self.directory / "cluster" / "cluster.toml"
         self.processes = {}
-        self.node_options = node_options
         options = ["--local", len(memory_sizes), "--base-port", base_port]
         run_neroli("cluster", "init", "--dir", self.config_path.parent, *options)
         self.token = (self.config_path.parent / "token").read_text().strip()
@@ -116,7 +100,6 @@ class Cluster:
                 self.get_data_directory(node_id),
             ]
             command += ["--threads", str(self.thread_count), "--memory", self.memory_sizes[node_id]]
-            command += self.node_options
             with (self.directory / f"node-{node_id}.log").open("ab") as log:
                 self.processes[node_id] = subprocess.Popen(
                     command, env=os.environ | environment, stdout=log, stderr=log

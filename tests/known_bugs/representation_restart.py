@@ -1,27 +1,28 @@
 """A search must not start again without a fault.
 
-The tables of one bucket of this lot's labels exceed a node of 64 MiB. --control gives it 2 GiB.
+One bucket of this lot's labels exceeds a node of 64 MiB within seconds. --control gives it 2 GiB.
 """
 
 import harness
 
 ROWS = (
-    "AA.. .B.. .B.. .B.. .... .... ..CC .... .D.. .D.. .EE. .... .... .... .... XX.. "
-    "FF.. .... GG.H II.H ...H .JKK .J.. .... .... .... .... .... ...L ...L .... ...."
+    "....RRff...FF. ..e..Dhh...... Iie..D.QQHH.GG Iid.........J. M.d....WWW.ZJ. "
+    "M...PP..VV.ZA. ........EE..A. XXb.k.......A. ..b.k.....LLT. UUgg.YYY....T. "
+    "ccaa....B..O.. .....S..Bj.O.. ...CCS..Bj.O.. ..KK.....NN..."
 )
 
 
 def check_promise(arguments):
     rows = ROWS.split()
-    cluster = harness.Cluster(["2GiB" if arguments.control else "64MiB"] * 3)
-    text = f'kind = "parking"\ntarget = "X"\nmetric = "step"\nstart = {rows}\n'
+    cluster = harness.Cluster(["2GiB" if arguments.control else "64MiB"])
+    text = f'kind = "parking"\ntarget = "X"\nstart = {rows}\n'
     job_id = cluster.submit_job(0, text)["id"]
 
     def has_restarted_or_ended():
         state = cluster.get_job(0, job_id).get("state")
         return state in harness.ENDED_STATES or cluster.search_logs("starting again")
 
-    harness.wait_until(has_restarted_or_ended, 120)
+    harness.wait_until(has_restarted_or_ended, 30)
     lines = cluster.search_logs("starting again")
     return bool(lines), f"restarts without a fault: {lines}"
 
