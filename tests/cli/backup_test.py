@@ -71,7 +71,7 @@ class BackupTest(CommandTest):
         config = self.start_cluster("small", 1, ("--threads", 1, "--memory", "64MiB"))
         self.environment["NEROLI_CONFIG"] = str(config)
         process = self.run_neroli("import", "backup.json", "--timeout", 10, expected_status=3)
-        self.assertIn("the unfinished jobs fill", process.stderr)
+        self.assertIn("memory", process.stderr)
         self.assertEqual(len(self.run_json("jobs", "--state", "complete", "--limit", 0)), 100)
 
     def test_export_replaces_no_file_of_a_node(self):

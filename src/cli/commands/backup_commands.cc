@@ -34,7 +34,8 @@ constexpr unsigned kMaxValidationThreadCount = 16;
 // first exception.
 void process_record_batches(BackupReader& backup, std::size_t thread_count,
                             const char* progress_verb,
-                            const std::function<void(std::vector<Json>)>& process_batch) {
+                            const std::function<void(std::vector<Json>)>& process_batch,
+                            std::size_t max_batch_bytes = kMaxBatchRecordBytes) {
   std::deque<std::future<void>> tasks;
   std::vector<Json> batch;
   std::size_t batch_bytes = 0;
@@ -49,7 +50,7 @@ void process_record_batches(BackupReader& backup, std::size_t thread_count,
     ++record_count;
     batch_bytes += record.size();
     batch.emplace_back(std::move(record));
-    if (batch.size() == kMaxBatchRecordCount || batch_bytes >= kMaxBatchRecordBytes)
+    if (batch.size() == kMaxBatchRecordCount || batch_bytes >= max_batch_bytes)
       start_task(thread_count - 1);
   });
   start_task(0);
@@ -161,12 +162,16 @@ void import_backup_records(const Options& options, BackupReader& backup, ImportT
         import_large_record(options, line, tally);
     });
   }
-  // These come last, because a full queue must not keep back any result.
+  // These come last, because a full queue must not keep back any result. One small request at a
+  // time leaves the nodes more memory for the queue and its searches.
   if (!has_unfinished_job) return;
-  process_record_batches(backup, kImportConnectionCount, "queued", [&](std::vector<Json> records) {
-    std::erase_if(records, std::not_fn(is_unfinished));
-    tally.import_records(options, records);
-  });
+  process_record_batches(
+      backup, /*thread_count=*/1, "queued",
+      [&](std::vector<Json> records) {
+        std::erase_if(records, std::not_fn(is_unfinished));
+        tally.import_records(options, records);
+      },
+      kMaxBatchRecordBytes / 4);
 }
 
 }  // namespace

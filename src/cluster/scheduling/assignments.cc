@@ -72,9 +72,11 @@ std::size_t Assignments::get_spare_byte_count() const {
 
 std::optional<ServiceError> Assignments::check_import(const std::vector<Record>& records) const {
   if (!records.empty() && is_index_full()) return create_memory_error("stored");
-  // The share is below that of submissions, because an import needs more memory while it runs.
+  // The backup of a full queue must fit a cluster of the same size, and an import adds a few bytes
+  // to each record.
+  const std::size_t share_bytes = membership_.get_min_memory_bytes() / 4;
   const std::size_t max_byte_count =
-      std::min(membership_.get_min_memory_bytes() / 5, get_spare_byte_count());
+      std::min(share_bytes + (share_bytes / 32), get_spare_byte_count());
   std::size_t byte_count = byte_count_;
   for (const Record& record : records) {
     if (is_ended_state(record->version.state)) continue;
