@@ -13,8 +13,10 @@ using client::Json;
 
 // Each attempt takes a thread and a socket of this process.
 constexpr std::size_t kMaxConcurrentAttempts = 512;
-// An attempt can wait for others, or have hundreds of pieces, so probes detect a failed node.
-constexpr std::chrono::minutes kAttemptTimeout{10};
+// Probes detect a failed node, and this timeout a lost connection. It doubles with each repetition,
+// because an attempt can wait for others, or have hundreds of pieces.
+constexpr std::chrono::seconds kInitialAttemptTimeout{30};
+constexpr std::chrono::hours kMaxAttemptTimeout{1};
 constexpr std::chrono::seconds kProbeInterval{1};
 constexpr std::chrono::seconds kRetryTimeout{3};
 constexpr std::chrono::seconds kSilentProbeInterval{15};
@@ -47,18 +49,22 @@ ClusterAttemptRunner::ClusterAttemptRunner(client::ClusterAccess access, std::si
 
 Cards ClusterAttemptRunner::run_attempt(std::size_t thread_index, const CardAttempt& attempt,
                                         const std::stop_token& stop_token) {
+  std::chrono::seconds timeout = kInitialAttemptTimeout;
   const client::Request request{
       client::Method::kPost, kGenerationPath, encode_card_attempt(attempt, NEROLI_VERSION).dump(),
       [&](const client::Endpoint& endpoint, std::chrono::milliseconds wait_duration) {
         if (stop_token.stop_requested()) throw AttemptStoppedError();
         check_node(endpoint, wait_duration);
+        if (wait_duration < timeout) return;
+        timeout *= 2;
+        throw client::ConnectionError("the attempt has timed out");
       }};
   while (true) {
     try {
       const Json reply = clients_.at(thread_index)
                              .send_request(
                                  request, [](const Json& body) { return body.contains("cards"); },
-                                 kAttemptTimeout);
+                                 kMaxAttemptTimeout);
       record_outcome("");
       return decode_cards(reply);
     } catch (const client::UnavailableError& error) {

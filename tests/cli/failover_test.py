@@ -45,7 +45,10 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         body = json.loads(self.read_body() or "null")
         test.requests.append((self.server.server_port, self.client_address, body))
         test.paths.append(self.path)
-        status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
+        has_reply = test.replies and self.path != "/healthz"
+        status, reply = test.replies.pop(0) if has_reply else (503, ERROR)
+        if isinstance(reply, threading.Event):
+            reply.wait()
         time.sleep(test.delay_seconds)
         if status is None:
             self.close_connection = True
@@ -214,8 +217,18 @@ class FailoverTest(MockClusterCase):
         address = f'http_address = "127.0.0.1:{self.start_mock_node()}"'
         config.write_text(re.sub(r"http_address = .*", address, config.read_text(), count=1))
         for _ in range(3):
-            self.replies = [create_batch_reply(202)] * 2  # One can go to the probe.
+            self.replies = [create_batch_reply(202)]
             self.run_neroli("submit", PARKING, "--config", config, "--timeout", 0)
+
+    def test_attempt_of_generate_is_repeated_if_its_connection_is_lost_silently(self):
+        version = self.run_neroli("--version").stdout.split()[1]
+        test_end = threading.Event()
+        self.addCleanup(test_end.set)
+        cluster = {"cluster_id": "1", "version": version}
+        self.replies = [(200, cluster), (None, test_end), (400, ERROR)]
+        config = self.environment["NEROLI_CONFIG"]
+        self.run_neroli("generate", "--config", config, "--threads", 1, expected_status=2)
+        self.assertEqual(self.paths.count("/v1/generate"), 2)
 
     def test_pause_of_the_client_is_no_outage(self):
         self.delay_seconds = 0.5

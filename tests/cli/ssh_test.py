@@ -31,19 +31,22 @@ class SshTest(SshCase):
         self.assertEqual(find_processes(self.remote_directory), [])
 
     def test_outdated_copy_of_the_directory_does_not_undo_a_rotation(self):
-        self.start_hosts(HOSTS)
+        self.start_hosts(["127.0.0.1", "127.0.0.2", "127.0.0.4"])
         shutil.copytree(self.directory / "main", self.directory / "copy")
         self.run_neroli("cluster", "reload", "--dir", "copy")
-        self.run_cluster("rotate", "token", "secret")
         self.run_cluster("down", "--id", 2)
+        self.run_cluster("rotate", "token", "secret")
         for command in (["add-token", "bob"], ["rotate", "token"], ["restart"], ["up", "--id", 2]):
             process = self.run_neroli("cluster", *command, "--dir", "copy", expected_status=2)
             self.assertIn("another directory has changed the credentials", process.stderr)
         self.assertEqual(len(find_processes(self.remote_directory)), 2)
         self.assert_cluster_solves()
 
-        for name in ("token", "secret", "credential-history"):
-            shutil.copy(self.remote_directory / HOSTS[0] / name, self.directory / "copy")
+        source = self.remote_directory / "127.0.0.1"
+        for name in ("token", "secret"):
+            shutil.copy(source / name, self.directory / "copy")
+        with (self.directory / "copy/credential-history").open("a") as history:
+            history.write((source / "credential-history").read_text())
         self.run_neroli("cluster", "up", "--dir", "copy")
         self.assert_cluster_solves()
 

@@ -275,7 +275,7 @@ ExitStatus run_cluster_restart(const Options& options) {
   if (!is_incompatible || !is_one_epoch_behind(cluster.config, statuses))
     require_current_node_list(cluster, *launcher, statuses);
   // Every node gets the directory's credentials, also with --id.
-  launcher->require_current_credentials(cluster.config.list_ids());
+  launcher->require_current_credentials();
   if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options.cluster.directory);
     validate_credentials(cluster);

@@ -25,7 +25,7 @@ void require_reloadable_nodes(const ManagedCluster& cluster) {
   require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
   require_current_node_list(cluster, *launcher, probe_all_nodes(cluster.config));
-  launcher->require_current_credentials(cluster.config.list_ids());
+  launcher->require_current_credentials();
   record_running_nodes(cluster);
 }
 

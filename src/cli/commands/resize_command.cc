@@ -354,8 +354,7 @@ ExitStatus run_cluster_resize(const Options& options) {
   }
   validate_credentials(cluster);
   require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
-  if (!target.skips_launch)
-    create_launcher(cluster)->require_current_credentials(cluster.config.list_ids());
+  if (!target.skips_launch) create_launcher(cluster)->require_current_credentials();
   record_running_nodes(cluster);
   ResizeCommand command(target, std::move(cluster), std::move(hosts));
   try {

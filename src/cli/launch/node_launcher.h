@@ -40,8 +40,8 @@ class NodeLauncher {
   virtual StoreInventory inspect_stores(std::span<const NodeId> node_ids) = 0;
   // Returns the highest epoch of the epoch markers on those hosts that answer, or 0.
   virtual std::uint32_t find_marker_epoch() = 0;
-  // Throws InputError if one of the nodes' hosts has credentials that the directory has never had.
-  virtual void require_current_credentials(std::span<const NodeId> /*node_ids*/) {}
+  // Throws InputError if a host has credentials that the directory has never had.
+  virtual void require_current_credentials() {}
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.

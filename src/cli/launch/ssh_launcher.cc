@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/launch/credential_history.h"
@@ -89,10 +90,12 @@ class SshLauncher final : public NodeLauncher {
     return epoch;
   }
 
-  void require_current_credentials(std::span<const NodeId> node_ids) override {
+  void require_current_credentials() override {
+    if (std::exchange(has_checked_credentials_, true)) return;
     const std::vector<std::string> digests = update_credential_history(cluster_);
     std::set<std::string> newer_hosts;
-    visit_hosts(node_ids, [&](const HostNodes& nodes) {
+    // The host of a stopped node has missed the change, so every host is asked.
+    visit_hosts(cluster_.config.list_ids(), [&](const HostNodes& nodes) {
       const std::string& digest = nodes.remote_nodes.get_credential_digest();
       if (digest.empty() || nodes.remote_nodes.has_other_cluster()) return;
       const std::lock_guard lock(mutex_);
@@ -101,13 +104,12 @@ class SshLauncher final : public NodeLauncher {
     if (newer_hosts.empty()) return;
     throw InputError(fmt::format(
         "another directory has changed the credentials, and this command would undo that: copy "
-        "its credential files and {} here, or those in {}:{}/{}",
-        kCredentialHistoryFileName, *newer_hosts.begin(), get_remote_directory(),
-        *newer_hosts.begin()));
+        "the credential files in {0}:{1}/{0} here, and append its {2} to this directory's",
+        *newer_hosts.begin(), get_remote_directory(), kCredentialHistoryFileName));
   }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
-    require_current_credentials(node_ids);
+    require_current_credentials();
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
     LaunchSettings remote_settings;
@@ -357,6 +359,7 @@ class SshLauncher final : public NodeLauncher {
   }
 
   ManagedCluster cluster_;
+  bool has_checked_credentials_ = false;
   std::mutex mutex_;
   std::map<std::string, std::string> host_errors_;
   std::optional<UniqueDescriptor> archive_;

@@ -170,7 +170,8 @@ KeyPredicate select_date_predicate(const CsvTable& table) {
 }
 
 // Returns the columns that state the optimum, such as "Moves", "Min. moves" or "# of moves". Other
-// words, as in "Max moves" or "First moves", name another figure.
+// words, as in "Max moves" or "First moves", name another figure, and so can any beside the
+// documented names.
 std::vector<std::size_t> list_moves_columns(const CsvRecord& header) {
   static const std::regex name_pattern(fmt::format(
       "{0}*(moves|movecount|solutionlength){0}*|optim(al|um)",
@@ -178,13 +179,15 @@ std::vector<std::size_t> list_moves_columns(const CsvRecord& header) {
       "required|tosolve)"));
   constexpr std::size_t kMaxNameLength = 64;  // Bounds the recursion of regex_match.
   std::vector<std::size_t> columns;
+  std::vector<std::size_t> documented_columns;
   for (std::size_t index = 0; index < header.size(); ++index) {
     std::string name = boost::to_lower_copy(header[index].text);
     std::erase_if(name, [](char byte) { return byte < 'a' || byte > 'z'; });
     if (name.size() <= kMaxNameLength && std::regex_match(name, name_pattern))
       columns.push_back(index);
+    if (name == "moves" || name == "optimalmoves") documented_columns.push_back(index);
   }
-  return columns;
+  return documented_columns.empty() ? columns : documented_columns;
 }
 
 // Returns the predicate for a board inside quotes. A date can be one too: among tile puzzles, or

@@ -344,7 +344,7 @@ bool is_joined_board(const TextLine& line) {
   if (!has_joined_rows(line.text)) return false;
   try {
     const CellGrid grid = read_drawing_cells(parse_drawing({&line, 1}).rows);
-    return grid.column_count >= kMinColumnCount && has_cell(grid, ".") &&
+    return grid.row_count > 1 && grid.column_count >= kMinColumnCount && has_cell(grid, ".") &&
            has_connected_pieces(grid);
   } catch (const PuzzleError&) {
     return false;

@@ -205,6 +205,7 @@ TEST(GridBoundsTest, TakesNoBoardOnOneLineForANote) {
   for (const std::string& text :
        {lot + "\nCard 2\n" + joined_lot, "Card 0\n" + joined_lot + "\n" + lot})
     EXPECT_EQ(parse_puzzle_entries(text, "pack.txt").size(), 2) << text;
+  EXPECT_EQ(parse_error(lot + "// board"), "");
   EXPECT_THAT(parse_error(lot + joined_lot), HasSubstr("line 8"));
 }
 

@@ -54,6 +54,8 @@ TEST(StatedFigureTest, ReadsEachUsualNameOfTheOptimum) {
   }
   for (const char* name : {"Max moves", "optimal_first_moves", "hardest_start_moves", "Solution"})
     EXPECT_FALSE(read_moves(name)) << name;
+  const std::string text = fmt::format("board,Moves,Optimal\n{},22,yes", kStatedLot);
+  EXPECT_EQ(get_figure_value(parse_puzzle_entries(text, "pack.csv").at(0).stated_moves), 22);
 }
 
 TEST(StatedFigureTest, TakesNoSizeOfTheBoardForAFigure) {
