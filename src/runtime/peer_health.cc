@@ -43,17 +43,17 @@ PeerHealth::PeerHealth(Environment& environment) : environment_(environment) {
   network.add_disconnect_handler(std::bind_front(&PeerHealth::handle_disconnect, this));
   network.set_contact_handler([this](NodeId sender) {
     Peer& peer = peers_[sender];
-    record_contact(peer);
+    peer.contact_time = tick_time_;
     peer.is_disconnected = false;
   });
 }
 
-void PeerHealth::record_contact(Peer& peer) {
+// A cut link loses pings instead of delaying them, and no longer timeout would help.
+void PeerHealth::record_answer(Peer& peer, Duration ping_time) {
   peer.contact_time = tick_time_;
+  if (peer.reported_silence == Duration::zero() || ping_time > peer.overdue_ping_time) return;
   const Duration silence = std::exchange(peer.reported_silence, {});
-  if (silence == Duration::zero() ||
-      environment_.clock->get_time() - peer.report_time > kMaxBackoff)
-    return;
+  if (environment_.clock->get_time() - peer.report_time > kMaxBackoff) return;
   record_probe("health.false_suspicion");
   raise_backoff(2 * silence);
   spdlog::info("a suspected peer is alive; the timeouts back off by {} ms",
@@ -102,9 +102,9 @@ void PeerHealth::handle_message(NodeId sender, const std::string& message) {
   } else if (!ping.is_answer()) {
     ping.set_is_answer(true);
     environment_.network->send_message(sender, Channel::kHealth, ping.SerializeAsString());
-  } else if (sender != ping.target_id()) {
-    record_contact(peers_[ping.target_id()]);
   } else {
+    record_answer(peers_[ping.target_id()], Duration(ping.send_nanoseconds()));
+    if (sender != ping.target_id()) return;
     clear_suspicion(sender);
     peak_round_trip_ = std::clamp(tick_time_ - Duration(ping.send_nanoseconds()), peak_round_trip_,
                                   kMaxPeakRoundTrip);
@@ -210,6 +210,7 @@ void PeerHealth::check_watch(PeerWatch& watch, Duration extra_timeout) {
       record_probe("health.silent_peer");
       suspect_peer(peer_id);
       peer.reported_silence = silence;
+      peer.overdue_ping_time = tick_time_ - (silence / 2);
       peer.report_time = environment_.clock->get_time();
       watch.report_failure(peer_id, PeerFailure::kSilence);
       return;

@@ -43,8 +43,9 @@ class PeerHealth {
   }
   // Returns the greatest extra timeout of a watch, in whole ticks. Short steps thus add nothing.
   [[nodiscard]] Duration get_watch_extra_timeout() const;
-  // The backoff rises when a peer that a watch has reported as silent answers soon afterwards, and
-  // decays within minutes. Heartbeats spread it, because a congested network affects every link.
+  // The backoff rises when a peer that a watch has reported as silent answers an overdue ping
+  // soon afterwards, and decays within minutes. Heartbeats spread it, because a congested network
+  // affects every link.
   [[nodiscard]] Duration get_backoff() const;
   void raise_backoff(Duration backoff);
 
@@ -64,9 +65,10 @@ class PeerHealth {
     Duration ping_time{};
     TimePoint suspected_until = TimePoint::min();
     bool is_disconnected = false;  // Since the last contact.
-    // The silence that a watch has reported since the last contact or disconnect, and when.
+    // The silence that a watch has reported since the last disconnect, and when.
     Duration reported_silence{};
     TimePoint report_time{};
+    Duration overdue_ping_time{};  // The pings up to this time were overdue at that report.
   };
   struct LinkCheck {
     std::set<NodeId> silent_ids;
@@ -77,7 +79,7 @@ class PeerHealth {
   };
 
   void handle_message(NodeId sender, const std::string& message);
-  void record_contact(Peer& peer);
+  void record_answer(Peer& peer, Duration ping_time);
   void handle_disconnect(NodeId peer_id);
   void send_ping(NodeId peer_id, NodeId first_hop_id);
   void send_relayed_ping(NodeId peer_id);

@@ -60,6 +60,15 @@ TEST_F(PeerHealthTest, DoesNotBackOffForAPeerThatWasDown) {
   EXPECT_EQ(health.get_backoff(), 0s);
 }
 
+TEST_F(PeerHealthTest, DoesNotBackOffForAPeerWhoseLinksLosePings) {
+  for (const NodeId sender : {0, 2})
+    simulator.get_network().set_link_state(sender, 1, LinkState::kSilent);
+  ASSERT_TRUE(wait_for_failure(2s));
+  simulator.get_environment(1).network->send_message(0, Channel::kSearchData, "frame");
+  simulator.run_for(1s);
+  EXPECT_EQ(health.get_backoff(), 0s);
+}
+
 TEST_F(PeerHealthTest, BackoffDoesNotDelayARefusal) {
   health.raise_backoff(10s);
   simulator.crash_node(1);

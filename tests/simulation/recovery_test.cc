@@ -494,22 +494,12 @@ TEST(RecoveryTest, CountsARecoveryForEachCrashOrPowerLossOfAllNodes) {
   }
 }
 
-// At most `max_seed_count` seeds may take `seconds` or more from the cut to the result.
-struct StallBound {
-  std::int64_t seconds = 0;
-  std::ptrdiff_t max_seed_count = 0;
-};
-
-constexpr std::int64_t kMaxPartialCutSeconds = 25;
-
 // Each faulty node loses 60% of its links to the healthy ones, in one direction.
 struct PartialCut {
   std::size_t node_count = 0;
   std::size_t faulty_count = 0;
   bool includes_driver = false;
   LinkState link_state = LinkState::kSilent;
-  // Other bounds are the known issue. journal/bugs/test-loosened-simulations.md has their data.
-  std::vector<StallBound> bounds{{kMaxPartialCutSeconds, 0}};
 };
 
 std::ostream& operator<<(std::ostream& stream, const PartialCut& cut) {
@@ -517,8 +507,7 @@ std::ostream& operator<<(std::ostream& stream, const PartialCut& cut) {
                 << (cut.includes_driver ? "_with_driver" : "");
 }
 
-// Returns the seconds from the cut to the job's result.
-std::int64_t measure_seconds_after_cut(const PartialCut& cut, std::uint64_t seed) {
+void expect_result_soon_after_cut(const PartialCut& cut, std::uint64_t seed) {
   SCOPED_TRACE(testing::Message() << "seed=" << seed);
   RunningJob job(create_large_job_scenario(cut.node_count, seed));
   Random& random = job.simulator.get_random();
@@ -535,49 +524,26 @@ std::int64_t measure_seconds_after_cut(const PartialCut& cut, std::uint64_t seed
   }
   const Duration start_time = job.simulator.get_time();
   EXPECT_LE(job.verify_result(node_ids.back()).recoveries, 4);
-  return (job.simulator.get_time() - start_time) / 1s;
-}
-
-void expect_stall_bounds(const PartialCut& cut, const std::vector<std::int64_t>& seed_seconds) {
-  for (const StallBound& bound : cut.bounds) {
-    const auto is_slow = [&](std::int64_t seconds) { return seconds >= bound.seconds; };
-    EXPECT_LE(std::ranges::count_if(seed_seconds, is_slow), bound.max_seed_count)
-        << "seconds=" << bound.seconds << " seed_seconds=" << testing::PrintToString(seed_seconds);
-  }
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25);
 }
 
 class PartialCutTest : public testing::TestWithParam<PartialCut> {};
 
 TEST_P(PartialCutTest, ConnectedMajorityEndsTheJobWithinSeconds) {
-  std::vector<std::int64_t> seed_seconds;
-  for (std::uint64_t seed = 1; seed <= 8; ++seed)
-    seed_seconds.push_back(measure_seconds_after_cut(GetParam(), seed));
-  expect_stall_bounds(GetParam(), seed_seconds);
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) expect_result_soon_after_cut(GetParam(), seed);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Cuts, PartialCutTest,
-    testing::Values(PartialCut{9, 4, false, LinkState::kSilent, {{25, 2}, {45, 1}, {120, 0}}},
-                    PartialCut{9, 4, true, LinkState::kReset},
-                    PartialCut{23, 10, false, LinkState::kReset},
-                    PartialCut{23, 10, true, LinkState::kSilent, {{25, 1}, {75, 0}}},
-                    PartialCut{36, 15, false, LinkState::kSilent, {{25, 2}, {75, 1}, {180, 0}}}));
+INSTANTIATE_TEST_SUITE_P(Cuts, PartialCutTest,
+                         testing::Values(PartialCut{9, 4, false, LinkState::kSilent},
+                                         PartialCut{9, 4, true, LinkState::kReset},
+                                         PartialCut{23, 10, false, LinkState::kReset},
+                                         PartialCut{23, 10, true, LinkState::kSilent},
+                                         PartialCut{36, 15, false, LinkState::kSilent}));
 
 // Too slow for the sanitizers. CTest runs it as simulation_wide_partial_cut.
 TEST(WidePartialCutTest, DISABLED_ConnectedMajorityEndsTheJobWithinSeconds) {
-  const PartialCut cut{81, 35, false, LinkState::kSilent, {{25, 9}, {60, 4}, {130, 2}, {300, 0}}};
-  constexpr std::uint64_t kMinSeedCount = 16;
-  constexpr std::uint64_t kMaxSeedCount = 48;
-  std::vector<std::int64_t> seed_seconds;
-  std::int64_t max_seconds = 0;
-  for (std::uint64_t seed = 1;
-       seed <= (max_seconds >= kMaxPartialCutSeconds ? kMinSeedCount : kMaxSeedCount); ++seed) {
-    seed_seconds.push_back(measure_seconds_after_cut(cut, seed));
-    max_seconds = std::max(max_seconds, seed_seconds.back());
-  }
-  expect_stall_bounds(cut, seed_seconds);
-  // Expected failure; see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_seconds, kMaxPartialCutSeconds), "max_seconds");
+  for (std::uint64_t seed = 1; seed <= 16; ++seed)
+    expect_result_soon_after_cut({81, 35, false, LinkState::kSilent}, seed);
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ void ExclusionList::record_failure(const wire::Failure& failure) {
 
 void ExclusionList::record_refusal(NodeId node_id) {
   NodeHistory& history = histories_[node_id];
+  history.has_refused = true;
   history.excluded_until -= (history.excluded_until - history.suspicion_time) * 31 / 32;
 }
 
@@ -111,6 +112,12 @@ bool ExclusionList::is_unverified(NodeId node_id) const {
   return entry != histories_.end() && entry->second.is_unverified;
 }
 
+bool ExclusionList::excludes_silent_node() const {
+  return std::ranges::any_of(histories_, [this](const auto& entry) {
+    return entry.second.is_unverified && !entry.second.has_refused && is_excluded(entry.first);
+  });
+}
+
 bool ExclusionList::needs_link_check() const {
   std::vector<NodeId> node_ids = list_live_nodes_();
   std::erase_if(node_ids, [this](NodeId node_id) { return !is_unverified(node_id); });
@@ -125,7 +132,7 @@ ExclusionList::NodeHistory& ExclusionList::add_suspicion(NodeId node_id) {
   ++history.suspicion_count;
   history.suspicion_time = get_time_();
   history.progress_count = progress_count_;
-  history.has_restarted = false;
+  history.has_restarted = history.has_refused = false;
   return history;
 }
 

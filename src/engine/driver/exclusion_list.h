@@ -44,6 +44,8 @@ class ExclusionList {
 
   [[nodiscard]] bool is_excluded(NodeId node_id) const;
   [[nodiscard]] bool is_unverified(NodeId node_id) const;
+  // Returns true if a node is excluded for a link whose failure shows no crash.
+  [[nodiscard]] bool excludes_silent_node() const;
   // Returns true if the live nodes that are not excluded can have further failed links: one of them
   // is unverified, or several links of live nodes have failed.
   [[nodiscard]] bool needs_link_check() const;
@@ -57,6 +59,7 @@ class ExclusionList {
     std::uint64_t progress_count = 0;  // progress_count_ at the last suspicion.
     bool has_restarted = false;        // Since the last suspicion.
     bool is_unverified = false;
+    bool has_refused = false;  // At the last suspicion.
   };
 
   NodeHistory& add_suspicion(NodeId node_id);

@@ -13,6 +13,8 @@ namespace neroli {
 namespace {
 
 constexpr Duration kInviteInterval = std::chrono::seconds(1);
+// Among more nodes, a check of all links would open too many connections for a mere suspicion.
+constexpr int kMaxFullCheckSize = 128;
 
 // A malformed reply counts as one without entries.
 void parse_replies(const GatherReplies& replies, MemberSelection& selection) {
@@ -59,6 +61,7 @@ void MemberSelector::invite_first_members(std::vector<NodeId> node_ids,
   for (const NodeId node_id : usable_ids.value_or(node_ids)) unusable_ids.erase(node_id);
   const bool checks_links =
       exclusions_.needs_link_check() ||
+      (std::ssize(node_ids) <= kMaxFullCheckSize && exclusions_.excludes_silent_node()) ||
       std::ranges::any_of(node_ids, std::bind_front(&ExclusionList::is_unverified, &exclusions_));
   // A restarted node with an empty disk would be a large part of a small cluster's members.
   constexpr std::size_t kMaxSmallClusterSize = 4;
@@ -133,6 +136,8 @@ void MemberSelector::send_invitation(Invitation invitation) {
     auto& slot_order = *call.mutable_invite()->mutable_link_check_node_ids();
     slot_order.Add(invitation.member_ids.begin(), invitation.member_ids.end());
     for (const NodeId node_id : arrange_invited_nodes(invitation)) slot_order.Add(node_id);
+    invitation.checks_all_links |= slot_order.size() <= kMaxFullCheckSize;
+    call.mutable_invite()->set_checks_all_links(invitation.checks_all_links);
   }
   node_.call_nodes(call, invitation.node_ids,
                    [weak_self = weak_from_this(), invitation](const GatherReplies& replies) {
@@ -151,13 +156,14 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
   parse_replies(replies, invitation.selection);
   for (const auto& [node_id, reply] : replies) exclusions_.record_boot_id(node_id, reply.boot_id);
   const std::size_t invited_count = invitation.node_ids.size();
-  if (invitation.lists_entries || invitation.checks_links) {
-    remove_unreachable_nodes(invitation, replies);
-  }
+  const bool has_partial_cut = (invitation.lists_entries || invitation.checks_links) &&
+                               remove_unreachable_nodes(invitation, replies);
+  node_.get_counters(invite_call_.job_id())->has_partial_cut |= has_partial_cut;
   // The remaining nodes have other slots now, and so other links.
   if (invitation.node_ids.size() < invited_count && !invitation.node_ids.empty() &&
-      (invitation.checks_links || exclusions_.needs_link_check())) {
+      !invitation.checks_all_links && (invitation.checks_links || exclusions_.needs_link_check())) {
     invitation.checks_links = true;
+    invitation.checks_all_links = has_partial_cut;
     send_invitation(std::move(invitation));
     return;
   }
@@ -234,10 +240,11 @@ StorageSize MemberSelector::sum_capacities() const {
   return sum;
 }
 
-void MemberSelector::remove_unreachable_nodes(Invitation& invitation,
+bool MemberSelector::remove_unreachable_nodes(Invitation& invitation,
                                               const GatherReplies& replies) {
   const NodeId driver_id = environment_.node_id;
   std::vector<FailedLink> links;
+  bool has_partial_cut = false;
   for (const NodeId node_id : invitation.node_ids) {
     if (!replies.contains(node_id)) {
       links.push_back({driver_id, node_id});
@@ -245,9 +252,10 @@ void MemberSelector::remove_unreachable_nodes(Invitation& invitation,
     }
     for (const NodeId peer_id : invitation.selection.replies.at(node_id).unreachable_node_ids()) {
       links.push_back({node_id, peer_id});
+      has_partial_cut |= replies.contains(peer_id);
     }
   }
-  if (links.empty()) return;
+  if (links.empty()) return false;
   const std::set<NodeId> excluded_ids =
       exclusions_.record_failed_links(links, invitation.member_ids);
   for (const NodeId node_id : excluded_ids) {
@@ -257,12 +265,13 @@ void MemberSelector::remove_unreachable_nodes(Invitation& invitation,
   spdlog::warn("job {}: leaving out nodes [{}] for their failed links", invite_call_.job_id(),
                fmt::join(excluded_ids, " "));
   std::erase_if(invitation.node_ids, [&](NodeId id) { return excluded_ids.contains(id); });
-  if (!invitation.checks_links) return;
+  if (!invitation.checks_links) return false;
   record_probe("engine.link_check_failed");
   for (const FailedLink& link : links) {
     if (link.reporter_id != driver_id) continue;
     invitation.selection.unreachable_ids.insert(link.suspect_id);
   }
+  return has_partial_cut;
 }
 
 std::vector<NodeId> MemberSelector::arrange_invited_nodes(const Invitation& invitation) const {

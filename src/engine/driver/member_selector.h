@@ -88,14 +88,16 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
     bool requires_entries = false;
     bool lists_entries = false;
     bool checks_links = false;
+    bool checks_all_links = false;  // Then any subset of the nodes needs no further check.
     Completion completion;
     MemberSelection selection = {};
   };
 
   void send_invitation(Invitation invitation);
   void handle_replies(Invitation invitation, const GatherReplies& replies);
-  // Excludes an end of each failed link, and removes those nodes from the invitation.
-  void remove_unreachable_nodes(Invitation& invitation, const GatherReplies& replies);
+  // Excludes an end of each failed link, and removes those nodes from the invitation. Returns true
+  // if a link has failed between two nodes that have replied.
+  bool remove_unreachable_nodes(Invitation& invitation, const GatherReplies& replies);
   // Marks the invited nodes with too much steal time as unusable.
   void omit_paused_machines(Invitation& invitation);
   // Returns the invited nodes in slot order. The driver is first, unless `invitation` has members.

@@ -254,7 +254,8 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
                   environment_.peer_health->get_extra_timeout(),
        .is_sufficient = std::move(is_sufficient),
        // A driver invites only live nodes, but the first failure of a rack precedes the others.
-       .awaits_dead_nodes = !call.invite().lists_entries()},
+       .awaits_dead_nodes = !call.invite().lists_entries(),
+       .is_direct = get_counters(call.job_id())->has_partial_cut},
       std::move(count_and_complete));
 }
 
@@ -606,9 +607,14 @@ void SearchNode::check_links(const wire::Invite& invite,
                              const std::shared_ptr<wire::InviteReply>& answer, const Reply& reply) {
   const std::vector<NodeId> member_ids(invite.link_check_node_ids().begin(),
                                        invite.link_check_node_ids().end());
+  std::set<NodeId> peer_ids =
+      invite.checks_all_links()
+          ? std::set(member_ids.begin(), member_ids.end())
+          : list_exchange_peers(member_ids, resources_.node_id, environment_.roster->get_size(),
+                                resources_.tuning);
+  peer_ids.erase(resources_.node_id);
   environment_.peer_health->check_links(
-      list_exchange_peers(member_ids, resources_.node_id, environment_.roster->get_size(),
-                          resources_.tuning),
+      std::move(peer_ids),
       (resources_.tuning.gather_timeout + environment_.peer_health->get_extra_timeout()) / 2,
       [answer, reply](const std::set<NodeId>& unreachable_ids) {
         answer->mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());

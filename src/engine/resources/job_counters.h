@@ -122,6 +122,8 @@ struct JobCounters {
   std::optional<bool> is_disturbed;
   std::uint64_t discarding_attempt_id = 0;  // The last one with Invite.discards_search.
   ReadErrors read_errors;
+  // This driver has found failed links between live nodes, which must not relay its calls.
+  bool has_partial_cut = false;
   bool is_disk_excluded = false;               // By the last invitation, for its read errors.
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   std::map<NodeId, int> stall_report_counts;   // By suspect; see AttemptLinks::check_deliveries.

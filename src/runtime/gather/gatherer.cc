@@ -167,7 +167,7 @@ class TreeGatherer final : public Gatherer {
 
   void dispatch_targets(Call& call, const std::vector<NodeId>& targets, bool is_urgent) {
     if (targets.empty()) return;
-    if (call.is_detour) {
+    if (call.is_detour || call.request.is_direct) {
       for (const NodeId target : targets) send_branch(call, {target, {target}}, std::nullopt);
       return;
     }

@@ -43,6 +43,8 @@ struct GatherRequest {
   bool has_grace_period = false;
   // If false, the call completes early, after that period, once it awaits only dead nodes.
   bool awaits_dead_nodes = true;
+  // Uses the origin's own link to each target, and a relay only after that has failed.
+  bool is_direct = false;
 };
 
 // Sends one request to many nodes and collects their replies, over a tree of grid links and around
