@@ -347,7 +347,7 @@ void JobDriver::resume_search(RecoveryPlan plan, std::shared_ptr<RecoveryInput> 
   plan.max_delay = std::max(plan.max_delay, choose_output_delay(plan, *input));
   if (environment_.clock->get_time() - outage_start_time_.value() < plan.max_delay) {
     record_probe("engine.wait_for_holders");
-    return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
+    return schedule_recovery(std::min(plan.max_delay / 16, tuning_.silence_timeout / 4));
   }
   outage_start_time_.reset();
   if (std::exchange(discards_search_, false)) add_sum(plan.counters, kNewStartCounter, 1);

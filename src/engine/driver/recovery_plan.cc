@@ -25,7 +25,7 @@ namespace {
 
 constexpr Duration kMaxPowerLossDelay = std::chrono::seconds(60);
 constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
-constexpr Duration kMaxRestartDelay = std::chrono::milliseconds(300);
+constexpr Duration kMaxRestartDelay = std::chrono::seconds(1);
 
 std::uint64_t compute_next_epoch(const RecoveryInput& input) {
   std::uint64_t epoch = 0;
@@ -308,7 +308,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   constexpr std::uint32_t kMinSpreadingWidth = 5;
   replay.plan.set_spreads_lost_ranges(
       !plan.is_handover && replay.plan.resume_width() >= kMinSpreadingWidth &&
-      state.resumed_step() == state.step() && is_step_cached(state, state.step()));
+      state.resumed_step() == state.step() && is_step_cached(resumed, state.step()));
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
   schedule_checkpoint(input, replay, node, plan);
