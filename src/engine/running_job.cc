@@ -7,10 +7,26 @@
 
 #include "design/analysis/puzzle_edit.h"
 #include "engine/algorithm/search_outcome.h"
+#include "engine/protocol/search_history.h"
+#include "jobs/job_record.h"
 #include "jobs/outcome_codec.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli {
+namespace {
+
+std::uint64_t compute_request_digest(const SearchRequest& request) {
+  wire::Invite invite;
+  invite.set_canonical_puzzle(request.canonical_puzzle);
+  encode_options(request.options, *invite.mutable_options());
+  return compute_job_digest(invite);
+}
+
+double convert_microseconds(std::uint64_t microseconds) {
+  return std::chrono::duration<double>(std::chrono::microseconds(microseconds)).count();
+}
+
+}  // namespace
 
 RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
                        SearchRequest request, std::function<void()> handle_end)
@@ -20,6 +36,7 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
       exclusions_(exclusions),
       request_(std::move(request)),
       handle_end_(std::move(handle_end)),
+      job_digest_(compute_request_digest(request_)),
       forecaster_(environment_, request_, [this] { return get_search_progress(); }) {
   create_driver(request_, std::nullopt);
   const double max_seconds = request_.options.max_seconds;
@@ -37,23 +54,38 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
 
 void RunningJob::create_driver(SearchRequest request,
                                std::optional<wire::AnalysisProgress> analysis) {
-  driver_ =
-      std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
-                                  std::move(analysis), std::bind_front(&RunningJob::end_job, this));
+  driver_ = std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
+                                        std::move(analysis),
+                                        std::bind_front(&RunningJob::get_job_totals, this),
+                                        std::bind_front(&RunningJob::end_job, this));
 }
 
 void RunningJob::start_job() { driver_->start_job(); }
 
 SearchProgress RunningJob::get_search_progress() const {
-  SearchProgress current = driver_->get_progress();
-  if (!earlier_progress_) return current;
-  SearchProgress progress = *earlier_progress_;
-  progress.node_count = current.node_count;
-  progress.replayed_depth = current.replayed_depth;
-  progress.waiting_reason = std::move(current.waiting_reason);
-  progress.elapsed_seconds += current.elapsed_seconds;
-  progress.idle_seconds += current.idle_seconds;
+  SearchProgress progress = driver_->get_progress();
+  if (earlier_progress_) {
+    SearchProgress removal = std::exchange(progress, *earlier_progress_);
+    progress.node_count = removal.node_count;
+    progress.replayed_depth = removal.replayed_depth;
+    progress.waiting_reason = std::move(removal.waiting_reason);
+    progress.elapsed_seconds += removal.elapsed_seconds;
+    progress.idle_seconds += removal.idle_seconds;
+  }
+  if (const wire::JobTotals& totals = node_.get_totals(request_.job_id);
+      totals.job_digest() == job_digest_) {
+    progress.elapsed_seconds =
+        std::max(progress.elapsed_seconds, convert_microseconds(totals.search_microseconds()));
+  }
   return progress;
+}
+
+wire::JobTotals RunningJob::get_job_totals() const {
+  wire::JobTotals totals;
+  totals.set_job_digest(job_digest_);
+  totals.set_search_microseconds(
+      static_cast<std::uint64_t>(1e6 * forecaster_.get_elapsed_seconds(get_search_progress())));
+  return totals;
 }
 
 // The search time stops while the job waits, so the timer can expire early. It also jumps when this
@@ -87,7 +119,8 @@ void RunningJob::limit_removal_time(const wire::AnalysisProgress& analysis) {
         limit.count(), removed_label_);
   };
   time_limit_timer_ = environment_.clock->start_timer(
-      {}, [=, this, max_seconds = get_progress().elapsed_seconds + limit.count()] {
+      {},
+      [=, this, max_seconds = convert_microseconds(analysis.start_microseconds()) + limit.count()] {
         enforce_time_limit(max_seconds, describe_error);
       });
 }
@@ -107,6 +140,7 @@ void RunningJob::start_removal(wire::AnalysisProgress analysis) {
   has_used_share_ = has_used_share();
   limit_removal_time(analysis);
   add_analyzed_counts(analysis, earlier_progress_.emplace(get_search_progress()));
+  earlier_progress_->elapsed_seconds = convert_microseconds(analysis.start_microseconds());
   removed_label_ = analysis.removals(0).label();
   SearchRequest request = request_;
   request.canonical_puzzle = serialize_puzzle(

@@ -25,6 +25,7 @@ class RunningJob {
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
+  [[nodiscard]] wire::JobTotals get_job_totals() const;
   // Fails the job once it has searched for `max_seconds` in all.
   void enforce_time_limit(double max_seconds, const std::function<std::string()>& describe_error);
   void limit_removal_time(const wire::AnalysisProgress& analysis);
@@ -38,6 +39,7 @@ class RunningJob {
   ExclusionList& exclusions_;
   SearchRequest request_;
   std::function<void()> handle_end_;
+  std::uint64_t job_digest_;
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   // During a removal: the counts of the job's own search, and the time of all earlier searches.

@@ -109,15 +109,17 @@ TEST(PlannedStopTest, HandoverWaitsForTheLastRoundOfMembersThatANarrowingLeavesO
   const std::size_t narrow_depth = find_narrowing_depth(scenario);
   ASSERT_LT(narrow_depth, get_large_job_puzzle().result.optimal_moves);
   std::uint64_t wait_count = 0;
-  for (Duration delay{}; delay < 600ms; delay += 100ms) {
-    SCOPED_TRACE(testing::Message() << "delay_milliseconds=" << delay / 1ms);
-    RunningJob job(scenario, narrow_depth - 3);
+  constexpr int kDelayCount = 6;
+  for (int index = 0; index < 4 * kDelayCount; ++index) {
+    SCOPED_TRACE(testing::Message() << "index=" << index);
+    // Node 1 is late in the last shared round only if the markers' delay begins in it.
+    RunningJob job(scenario, narrow_depth - 1 - (index / kDelayCount));
     job.network.set_message_hook([](const Message& message) {
       const bool is_late =
           message.channel == Channel::kSearchData && message.sender == 2 && message.receiver == 1;
       return MessageAction{.extra_delay = is_late ? 300ms : 0ms};
     });
-    job.simulator.run_for(delay);
+    job.simulator.run_for(index % kDelayCount * 100ms);
     terminate_nodes(job, {2});
     job.network.set_message_hook(nullptr);
     expect_no_repeated_work(job, 0);

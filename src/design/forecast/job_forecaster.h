@@ -21,6 +21,8 @@ class JobForecaster {
   JobForecaster& operator=(const JobForecaster&) = delete;
 
   [[nodiscard]] SearchProgress get_progress() const;
+  // Returns the elapsed_seconds of get_progress(). `progress` is the search's current one.
+  [[nodiscard]] double get_elapsed_seconds(const SearchProgress& progress) const;
 
  private:
   struct Sample {
@@ -33,7 +35,6 @@ class JobForecaster {
   void record_sample();
   void request_placement_count();
   void add_storage_forecast(SearchProgress& progress) const;
-  [[nodiscard]] double get_elapsed_seconds(const SearchProgress& progress) const;
   [[nodiscard]] std::optional<double> estimate_remaining_seconds(double position_count,
                                                                  double elapsed_seconds) const;
 

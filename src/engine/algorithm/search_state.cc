@@ -283,7 +283,8 @@ wire::SearchState create_initial_state(const wire::Invite& invite) {
   wire::SearchState state;
   state.set_job_digest(compute_job_digest(invite));
   state.set_attempt_id(invite.attempt_id());
-  if (invite.has_analysis()) *state.mutable_removal() = invite.analysis().removals(0);
+  if (invite.totals().has_analysis())
+    *state.mutable_removal() = invite.totals().analysis().removals(0);
   begin_first_phase(state, invite.options());
   branch_history(state, invite.attempt_id());
   return state;

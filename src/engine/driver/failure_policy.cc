@@ -28,6 +28,26 @@ bool FailurePolicy::record_progress(std::uint64_t progress) {
   return true;
 }
 
+wire::Mismatches FailurePolicy::describe_mismatches() const {
+  wire::Mismatches mismatches;
+  mismatches.set_progress(max_progress_);
+  mismatches.set_count(recent_.mismatch_count);
+  if (recent_.mismatch_count > 0) mismatches.set_first_rejected_step(recent_.first_rejected_step);
+  mismatches.set_detail(recent_.mismatch_detail);
+  return mismatches;
+}
+
+void FailurePolicy::adopt_mismatches(const wire::Mismatches& mismatches) {
+  if (mismatches.count() == 0) return;
+  record_progress(mismatches.progress());
+  if (mismatches.progress() < max_progress_ || mismatches.count() <= recent_.mismatch_count) return;
+  recent_.mismatch_count = mismatches.count();
+  recent_.mismatch_detail = mismatches.detail();
+  recent_.has_mismatch = true;
+  recent_.first_rejected_step =
+      std::min(recent_.first_rejected_step, mismatches.first_rejected_step());
+}
+
 FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure,
                                               const wire::SearchState& state) {
   if (is_storage_failure(failure)) record_probe("engine.disk_failure");

@@ -43,6 +43,9 @@ class FailurePolicy {
   bool take_mismatch() { return std::exchange(recent_.has_mismatch, false); }
   [[nodiscard]] std::uint32_t get_mismatch_count() const { return recent_.mismatch_count; }
   [[nodiscard]] const std::string& get_mismatch_detail() const { return recent_.mismatch_detail; }
+  [[nodiscard]] wire::Mismatches describe_mismatches() const;
+  // Continues the count of an earlier driver, unless this one knows more.
+  void adopt_mismatches(const wire::Mismatches& mismatches);
 
  private:
   // The failures since the search last passed max_progress_.

@@ -41,6 +41,21 @@ TEST_F(FailurePolicyTest, RejectsTheStepOfADigestMismatchUntilTheSearchAdvances)
   EXPECT_GT(policy.get_first_rejected_step(), kStep);
 }
 
+TEST_F(FailurePolicyTest, NextDriverContinuesTheCountOfMismatchesUntilTheSearchAdvances) {
+  policy.record_progress(10);
+  for (int count = 0; count < 3; ++count) handle_failure(wire::FAILURE_CAUSE_MISMATCH, 4, 4);
+  FailurePolicy next_policy(node);
+  next_policy.adopt_mismatches(policy.describe_mismatches());
+  next_policy.record_progress(10);
+  EXPECT_EQ(next_policy.get_mismatch_count(), 3);
+  EXPECT_EQ(next_policy.get_first_rejected_step(), kStep);
+  EXPECT_TRUE(next_policy.take_mismatch());
+
+  next_policy.record_progress(11);
+  next_policy.adopt_mismatches(policy.describe_mismatches());
+  EXPECT_EQ(next_policy.get_mismatch_count(), 0);
+}
+
 TEST_F(FailurePolicyTest, RejectsTheHistoryOfADigestMismatchAfterTheSearchHasAdvanced) {
   handle_failure(wire::FAILURE_CAUSE_CORRUPT, 2, 2);
   EXPECT_FALSE(policy.get_rejected_steps().is_state_rejected(state));

@@ -36,7 +36,7 @@ std::string describe_position_limit(const SearchRequest& request) {
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
                      SearchRequest request, std::optional<wire::AnalysisProgress> analysis,
-                     EndHandler handle_end)
+                     TotalsGetter get_job_totals, EndHandler handle_end)
     : node_(node),
       environment_(node.get_environment()),
       tuning_(node.get_resources().tuning),
@@ -44,6 +44,7 @@ JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusio
       exclusions_(exclusions),
       request_(std::move(request)),
       analysis_(std::move(analysis)),
+      get_job_totals_(std::move(get_job_totals)),
       handle_end_(std::move(handle_end)),
       failure_policy_(node.get_resources()) {}
 
@@ -100,12 +101,13 @@ void JobDriver::adopt_progress(const wire::SearchState& state) {
 }
 
 void JobDriver::begin_attempt(bool is_recovery) {
+  wire::JobTotals totals = describe_totals();
   end_attempt();
   waiting_reason_.clear();
   attempt_ =
       std::make_shared<Attempt>(SnapshotSchedule(environment_, tuning_), MemberDrain(tuning_));
   wire::Invite invite = node_.create_invite(request_);
-  if (analysis_) *invite.mutable_analysis() = *analysis_;
+  *invite.mutable_totals() = std::move(totals);
   invite.set_driver_capacity_bytes(
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
@@ -235,6 +237,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
                                  Duration elapsed) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
   record_round(state, summary, elapsed);
+  publish_totals();
   update_drain(elapsed);
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
     handle_representation_error(decode_error(state.representation_error()));

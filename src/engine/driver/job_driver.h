@@ -43,11 +43,13 @@ using JobEnd = std::variant<SearchOutcome, std::string, MemoryShortage, wire::An
 // failure plans the replay of what was lost.
 class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
  public:
-  using EndHandler = std::function<void(JobEnd)>;  // It may destroy the driver.
+  using EndHandler = std::function<void(JobEnd)>;         // It may destroy the driver.
+  using TotalsGetter = std::function<wire::JobTotals()>;  // Only their digest and their time.
 
   // With `analysis`, the driver runs its first removal, and `request` is for that puzzle.
   JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
-            std::optional<wire::AnalysisProgress> analysis, EndHandler handle_end);
+            std::optional<wire::AnalysisProgress> analysis, TotalsGetter get_job_totals,
+            EndHandler handle_end);
 
   void start_job();
   // No callback has an effect afterwards.
@@ -202,8 +204,13 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void complete_if_ready();
   void begin_removals(SearchOutcome outcome);
   void complete_removal();
-  // Returns true if a node knows of a later removal, for which this driver has then ended.
-  bool adopt_later_analysis(const InviteReplies& replies);
+  [[nodiscard]] wire::JobTotals describe_totals() const;
+  // At intervals, brings the counters that the members log up to the totals. A sole member also
+  // saves the totals, and sends them to a few nodes.
+  void publish_totals();
+  // Returns the merge of all nodes' totals, or std::nullopt if they describe a later removal, for
+  // which this driver has then ended.
+  std::optional<wire::JobTotals> adopt_totals(const InviteReplies& replies);
   void fail_job(std::string error);
   void end_job(JobEnd outcome);
 
@@ -216,6 +223,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::optional<wire::AnalysisProgress> analysis_;
   RepresentationKind representation_ = request_.options.representation;  // Of the next attempt.
   bool retains_every_depth_ = request_.options.analyze;                  // The same.
+  TotalsGetter get_job_totals_;
   EndHandler handle_end_;
   std::uint64_t claimed_bytes_ = request_.claim->get_demand().memory_bytes;
 
@@ -228,6 +236,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;
   SearchTime search_time_{*environment_.clock};
+  TimePoint next_totals_time_ = environment_.clock->get_time() + tuning_.min_checkpoint_interval;
   ShareTracker share_{tuning_};
   JoinPolicy join_policy_{tuning_};
   RoundCostMeter round_cost_meter_{tuning_};

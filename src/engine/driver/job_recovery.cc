@@ -280,7 +280,8 @@ void JobDriver::save_search() {
 
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
-  if (adopt_later_analysis(selection.replies)) return;
+  std::optional<wire::JobTotals> totals = adopt_totals(selection.replies);
+  if (!totals) return;
   // The next failure of a source would end the replay that its log shortens.
   const bool expects_worker_failure =
       join_policy_.are_workers_short_lived(selection.members.size());
@@ -296,6 +297,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
       .members = std::move(selection.members),
       .draining_node_count = selection.draining_nodes.size(),
       .known_counters = state_.counters(),
+      .totals = std::move(*totals),
       .has_started = state_.members_size() > 0,
       .known_epoch = known_epoch_,
       .job_digest = compute_job_digest(attempt_->member->get_invite()),

@@ -426,14 +426,15 @@ SumList recover_counters(const RecoveryInput& input, double lost_share) {
     return get_sum(counters, kExpandedCounter);
   };
   // The totals with the most expansions can be an earlier driver's, which has fewer recoveries.
-  std::uint64_t recovery_count = get_sum(known_counters, kRecoveryCounter);
+  std::uint64_t recovery_count =
+      std::max(get_sum(known_counters, kRecoveryCounter), input.totals.recovery_count());
   const auto keep_newer = [&](const SumList& counters) {
     recovery_count = std::max(recovery_count, get_sum(counters, kRecoveryCounter));
     if (get_expanded_count(counters) > get_expanded_count(known_counters))
       known_counters = counters;
   };
   // The nodes that saw newer totals than the snapshots have may all have restarted since.
-  std::uint64_t logged_count = 0;
+  std::uint64_t logged_count = input.totals.expanded_count();
   for (const auto& [node_id, reply] : replies) {
     keep_newer(reply.counters());
     for (const wire::EntryHeader& entry : reply.entries()) {
@@ -442,8 +443,12 @@ SumList recover_counters(const RecoveryInput& input, double lost_share) {
     logged_count = std::max(logged_count, reply.logged_expanded_count());
     recovery_count = std::max(recovery_count, reply.logged_recovery_count());
   }
-  add_sum(known_counters, kRecoveryCounter,
-          recovery_count - get_sum(known_counters, kRecoveryCounter));
+  const auto raise_counter = [&](Counter counter, std::uint64_t min_count) {
+    add_sum(known_counters, counter,
+            min_count - std::min(min_count, get_sum(known_counters, counter)));
+  };
+  raise_counter(kRecoveryCounter, recovery_count);
+  raise_counter(kNewStartCounter, input.totals.new_start_count());
 
   // The report of a node with older totals is already part of the newest ones.
   const std::uint64_t expanded_count = get_expanded_count(known_counters);

@@ -22,6 +22,7 @@ struct RecoveryInput {
   std::vector<wire::MemberId> members;  // By slot.
   std::size_t draining_node_count = 0;  // The last members only hand their entries over.
   SumList known_counters = {};
+  wire::JobTotals totals = {};
   bool has_started = true;        // This driver has started or resumed the search before.
   std::uint64_t known_epoch = 0;  // Of the last round that this driver has ended.
   std::uint64_t job_digest = 0;   // An imported job can have the ID of one with another puzzle.

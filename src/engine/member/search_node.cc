@@ -8,7 +8,7 @@
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/member/member_storage.h"
-#include "engine/protocol/analysis_progress.h"
+#include "engine/protocol/job_totals.h"
 #include "engine/protocol/search_history.h"
 #include "jobs/job_record.h"
 #include "runtime/file_wait.h"
@@ -88,7 +88,9 @@ void SearchNode::read_files() {
       [this, entries] {
         for (LogEntry& entry : *entries) {
           const std::string job_id = get_file_job_id(entry.content.file->get_name());
-          get_job(job_id)->log->adopt_entry(std::move(entry));
+          SearchLog& log = *get_job(job_id)->log;
+          entry.header.has_totals() ? jobs_.at(job_id).totals->adopt_entry(entry)
+                                    : log.adopt_entry(std::move(entry));
         }
         has_read_files_ = true;
         for (const auto& handle_deferred_call : std::exchange(deferred_calls_, {}))
@@ -108,6 +110,7 @@ const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id)
     });
     job = std::make_shared<MemberJob>(MemberJob{
         job_id, counters, log, sender, std::make_shared<CopyReceiver>(environment_, log, sender)});
+    jobs_[job_id].totals = std::make_shared<TotalsStore>(environment_, job_id);
   }
   return job;
 }
@@ -118,12 +121,17 @@ EntryList SearchNode::list_entries(const std::string& job_id) const {
                                                   : EntryList{};
 }
 
+const wire::JobTotals& SearchNode::get_totals(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  return job != jobs_.end() ? job->second.totals->get_totals()
+                            : wire::JobTotals::default_instance();
+}
+
 // The snapshots of a removal describe another puzzle.
 std::optional<SearchProgress> SearchNode::find_logged_progress(const std::string& job_id) const {
-  if (const auto job = jobs_.find(job_id);
-      job != jobs_.end() && job->second.analysis.has_outcome()) {
+  if (const wire::JobTotals& totals = get_totals(job_id); totals.has_analysis()) {
     SearchProgress progress;
-    add_analyzed_counts(job->second.analysis, progress);
+    add_analyzed_counts(totals.analysis(), progress);
     return progress;
   }
   for (const EntryPointer& entry : list_entries(job_id)) {
@@ -174,20 +182,22 @@ NodeResources SearchNode::plan_attempt_resources(const wire::Invite& invite) {
   return resources;
 }
 
-// The log and the counters of the job's earlier searches are then useless. A node that has had no
+// A later search makes the log and the counters of the earlier ones useless. A node that has had no
 // invitation since it started keeps its files, which can belong to the current one.
-void SearchNode::record_analysis_progress(const std::string& job_id,
-                                          const wire::AnalysisProgress& analysis) {
-  if (!is_further_advanced(analysis, jobs_[job_id].analysis)) return;
-  if (!jobs_[job_id].invites.empty()) remove_job(job_id);
-  jobs_[job_id].analysis = analysis;
+void SearchNode::record_totals(const std::string& job_id, const wire::JobTotals& totals,
+                               bool saves_progress) {
+  if (is_later_search(totals, get_totals(job_id)) && jobs_.contains(job_id) &&
+      !jobs_.at(job_id).invites.empty())
+    remove_job(job_id);
+  get_job(job_id);
+  jobs_.at(job_id).totals->add_totals(totals, saves_progress);
 }
 
 std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_id,
                                                          NodeId driver_id,
                                                          const wire::Invite& invite) {
   if (!members_.contains(invite.attempt_id())) {
-    record_analysis_progress(job_id, invite.analysis());
+    record_totals(job_id, invite.totals());
     wire::Invite& latest = jobs_[job_id].invites[driver_id];
     if (invite.driver_boot_id() == latest.driver_boot_id() &&
         invite.attempt_number() < latest.attempt_number()) {
@@ -266,6 +276,7 @@ void SearchNode::remove_job(const std::string& job_id) {
   MemberJob& shared = *job.mapped().shared;
   shared.stop_lookups();
   shared.log->close_log();
+  job.mapped().totals->close_store();
   shared.copy_sender->cancel_transfers();
   release_puzzle(shared);
 }
@@ -468,6 +479,9 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
   } else if (call.has_discard()) {
     handle_discard(origin, call);
     reply({});
+  } else if (call.has_totals()) {
+    if (!host_.is_job_ended(call.job_id())) record_totals(call.job_id(), call.totals());
+    reply({});
   } else if (call.has_query_activity()) {
     reply(answer_activity_query(call.query_activity()).SerializeAsString());
   } else if (const auto member = members_.find(call.join().attempt_id());
@@ -552,9 +566,9 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || answer->has_storage_failure() || is_disk_excluded ||
                          environment_.clock->get_time() < job.counters->retired_until);
-  if (const wire::AnalysisProgress& analysis = jobs_.at(call.job_id()).analysis;
-      is_further_advanced(analysis, call.invite().analysis()))
-    *answer->mutable_analysis() = analysis;
+  if (wire::JobTotals totals = call.invite().totals();
+      call.invite().lists_entries() && merge_totals(totals, get_totals(call.job_id())))
+    *answer->mutable_totals() = std::move(totals);
   answer->set_is_starved(answer->is_leaving() && origin != resources_.node_id &&
                          environment_.peer_health->is_starved());
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung() || answer->is_starved())

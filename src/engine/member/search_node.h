@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/log/totals_store.h"
 #include "engine/member/attempt_member.h"
 #include "engine/member/disk_watchdog.h"
 #include "jobs/search_service.h"
@@ -28,6 +29,10 @@ class SearchNode {
   std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
   // Returns the job's log entries on this node, by descending step.
   [[nodiscard]] EntryList list_entries(const std::string& job_id) const;
+  [[nodiscard]] const wire::JobTotals& get_totals(const std::string& job_id) const;
+  // Stores a driver's totals. If they describe a later search, it first removes the earlier one.
+  void record_totals(const std::string& job_id, const wire::JobTotals& totals,
+                     bool saves_progress = false);
   // Returns the latest progress of the job's own search that this node knows without its driver.
   [[nodiscard]] std::optional<SearchProgress> find_logged_progress(const std::string& job_id) const;
 
@@ -96,14 +101,13 @@ class SearchNode {
     std::shared_ptr<MemberJob> shared;
     std::optional<NodeId> driver_id;
     std::map<NodeId, wire::Invite> invites;  // The latest one of each driver.
-    wire::AnalysisProgress analysis;         // The furthest of any invitation.
+    std::shared_ptr<TotalsStore> totals;
   };
 
   void read_files();
   // Removes the least valuable entries of all logs, and returns false if there are none.
   bool release_log_space(ReleaseScope max_scope);
   NodeResources plan_attempt_resources(const wire::Invite& invite);
-  void record_analysis_progress(const std::string& job_id, const wire::AnalysisProgress& analysis);
   void handle_discard(NodeId driver_id, const wire::SearchCall& call);
   void handle_message(NodeId sender, std::string message);
   void handle_copy_part(NodeId sender, wire::CopyPart part);

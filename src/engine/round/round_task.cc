@@ -262,7 +262,8 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
   const auto& options = input.context->invite.options();
   const std::uint64_t limit = options.max_positions() == 0 ? UINT64_MAX : options.max_positions();
   // A removal that needs this choice resembles a puzzle whose own search has been large.
-  if (!input.step_options.ends_at_goal || input.context->invite.has_analysis()) return limit;
+  if (!input.step_options.ends_at_goal || input.context->invite.totals().has_analysis())
+    return limit;
   // Such a search can end at any depth, so it risks only as much time as it has already spent.
   return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
 }
