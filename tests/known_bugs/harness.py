@@ -165,8 +165,5 @@ class Cluster:
         status, job = self.send_request(node_id, "GET", f"/v1/jobs/{job_id}", **query)
         return job if status == 200 else {}
 
-    def get_position_count(self, node_id, job_id):
-        return self.get_job(node_id, job_id).get("progress", {}).get("positions_so_far", 0)
-
     def get_depth(self, node_id, job_id):
         return self.get_job(node_id, job_id).get("progress", {}).get("depth", 0)
