@@ -9,6 +9,9 @@
 | A leaving node misses one request. | A recovery | Only the nodes that answered within 1 s were awaited. | It is awaited until the membership counts it as dead. |
 | A handover takes over 60 s. | The same | A fixed timer | The stop's own timeout, which runs only without progress. `cluster resize` waits as long. |
 
+**The second case returned once.** A later change requested a handover's checkpoint only for leavers with ranges. Those that a drain had already emptied, such as a driver, then took their logs with them.
+Stopping machines with entries of their own count again: `DrainTest.CheckpointReplacesTheLogOfADrainedDriver`.
+
 **Not built:** draining the dropped nodes. A drain cannot be undone, so a node would stay useless if another list won the ballot.
 
 **Cost.** The new nodes of an unfinished resize stay idle. A shrink lasts until a checkpoint is copied.

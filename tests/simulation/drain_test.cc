@@ -94,6 +94,20 @@ TEST_P(DrainTest, DriverHandsOverWithoutAnInterruption) {
   EXPECT_EQ(job.count_probes("engine.interrupt_step"), 0);
 }
 
+// A drained driver hands over no snapshot, but its output entries leave with it.
+TEST_P(DrainTest, CheckpointReplacesTheLogOfADrainedDriver) {
+  Scenario scenario = create_scenario(4);
+  scenario.tuning.min_checkpoint_interval = scenario.tuning.snapshot_interval = 1h;
+  RunningJob job(scenario, 50);
+  drain_and_destroy_nodes(job, {0});
+  job.simulator.start_node(0);
+  const NodeId driver_id = job.wait_for_depth(1, 0).driver_id.value();
+  ASSERT_TRUE(job.simulator.run_until([&] { return job.cluster.is_healthy(0); }, 10s));
+  job.simulator.crash_node(1 + (driver_id % 3));
+  EXPECT_LT(job.verify_result(driver_id).positions_expanded,
+            get_large_job_puzzle().result.reachable_positions * 11 / 10);
+}
+
 // The member with the last slot has another one in the steps that the replay reads.
 TEST_P(DrainTest, RenumberedMemberIsReplayed) {
   Scenario scenario = create_scenario(20);

@@ -148,6 +148,21 @@ bool is_replay_diverging(const wire::SearchState& state, const PlannedReplay& re
           replay.plan.steps_size() > kMaxShortStepCount);
 }
 
+// Counts the leaving members that still have ranges, and the stopping ones that a drain has
+// emptied.
+std::size_t count_leaving_logs(const RecoveryInput& input, const wire::ReplayPlan& plan) {
+  std::set<Slot> slots;
+  for (const wire::SnapshotSource& source : plan.steps(0).snapshots()) {
+    if (!source.is_copy() && source.holder() >= plan.member_count()) slots.insert(source.holder());
+  }
+  for (Slot slot = plan.member_count(); slot < input.members.size(); ++slot) {
+    const wire::InviteReply& reply = input.replies.at(input.members[slot].node_id());
+    if (reply.is_stopping() && !std::ranges::all_of(reply.entries(), &wire::EntryHeader::is_copy))
+      slots.insert(slot);
+  }
+  return slots.size();
+}
+
 // The next failure would repeat what a replay restores, and leaving members take their logs with
 // them. A checkpoint that is whole stays the only one, because all its copies must be maintained.
 void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay,
@@ -159,12 +174,8 @@ void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay
   if (newest.node_checkpoint_step() <= state.step())
     state.set_node_checkpoint_step(
         std::max(state.node_checkpoint_step(), newest.node_checkpoint_step()));
-  const auto is_leaving = [&](const wire::SnapshotSource& source) {
-    return !source.is_copy() && source.holder() >= replay.plan.member_count();
-  };
   bool is_due =
-      is_significant_share(std::ranges::count_if(replay.plan.steps(0).snapshots(), is_leaving),
-                           state.width(), node.tuning);
+      is_significant_share(count_leaving_logs(input, replay.plan), state.width(), node.tuning);
   if (!plan.is_handover) {
     // Its parts can all lack their copies, so it must not replace the confirmed one yet.
     if (replay.has_confirmed_checkpoint && replay.checkpoint_step > state.checkpoint_step()) {
