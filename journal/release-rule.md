@@ -19,4 +19,6 @@ This wait only insures against a second fault, so it has a limit, which grows wi
 
 **A failure: counting from the removal.** A stop beside a hung driver then took 16 s, of which the last 5 were this wait.
 
+**A failure: trusting a copied checkpoint.** The schedule replaced one in the round in which its copies had ended, and so removed it just after the release. An awaited checkpoint now stays for three more steps.
+
 The [deadlines that discard work](bugs/stop-deadlines.md) follow progress instead. The driver's `StallDetector` already ends an attempt that has none, so a leaver only needs to know that an attempt runs.

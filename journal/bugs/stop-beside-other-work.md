@@ -8,7 +8,7 @@ That test and `faults_combined` have their limit of 15 s again. As a cost, a nod
 The tests of the rule are `PeerHealthTest.FewPunctualTicksDoNotHideAStarvation` and `UrgentCheckFindsAStarvationSooner`.
 
 **Another job's task** could hold a member's only thread for over 3 s. Its listing waited for that thread, so the handover excluded the member, and replayed its ranges.
-The short listing of a handover is now encoded on the event thread: `PlannedStopTest.HandoverExcludesNoMemberWhoseThreadIsBusy`.
+The listing after a handover or its timeout is now encoded on the event thread: `PlannedStopTest.HandoverExcludesNoMemberWhoseThreadIsBusy`.
 With the [other fixes](stop-deadlines.md), none of 450 seeds of `OverlappingStopTest` counts a recovery or takes 30 s. They overlap a stop with another stop, a resize or a second job.
 
 **Open: an idle member's stop.** In seed 1056 of `--combined`, a second job had taken seven of nine machines. They stayed idle members with trace entries. One of them stopped, and the next attempt

@@ -144,6 +144,7 @@ bool JobDriver::awaits_checkpoint(NodeId node_id, Duration stop_duration) {
   const bool is_resize = configuration.contains(node_id) && configuration.is_departing(node_id);
   if (!attempt_->drain.awaits_checkpoint(state_, is_resize, stop_duration)) return false;
   record_probe("engine.await_checkpoint");
+  attempt_->drain.keep_pending_checkpoint(state_);
   const std::uint64_t step = state_.pending_checkpoint_step();
   if (step == 0 || std::exchange(attempt_->is_releasing, true)) return true;
   wire::QueryActivity query;

@@ -88,6 +88,9 @@ std::vector<std::uint32_t> MemberDrain::list_slots(const wire::SearchState& stat
 }
 
 void MemberDrain::add_directives(const wire::SearchState& state, wire::RoundSummary& directives) {
+  if (state.step() < keep_end_step_ && state.pending_checkpoint_step() != 0 &&
+      state.action() != wire::ROUND_ACTION_CONVERT)
+    directives.clear_requests_checkpoint();
   // A replay from the checkpoint needs the intervals of the later continuations.
   const bool has_long_history =
       state.pending_checkpoint_step() == 0 && is_checkpoint_useful(state, tuning_) &&
@@ -105,6 +108,12 @@ std::vector<NodeId> MemberDrain::list_removed_ids() const {
     if (leaver.is_removed) node_ids.push_back(node_id);
   }
   return node_ids;
+}
+
+void MemberDrain::keep_pending_checkpoint(const wire::SearchState& state) {
+  constexpr std::uint64_t kConfirmationStepCount = 3;
+  if (state.pending_checkpoint_step() >= awaited_checkpoint_step_)
+    keep_end_step_ = state.step() + kConfirmationStepCount;
 }
 
 void MemberDrain::record_end_of_copies(std::uint64_t step) {

@@ -41,6 +41,9 @@ class MemberDrain {
   // Machines that have left, by a drain or a handover, keep their logs available until a checkpoint
   // of `step` or later has its copies. See spec/release.pml.
   void await_checkpoint(std::uint64_t step) { awaited_checkpoint_step_ = step; }
+  // Keeps the SnapshotSchedule from replacing the awaited checkpoint, and so removing it, before
+  // the next rounds can have confirmed it.
+  void keep_pending_checkpoint(const wire::SearchState& state);
   // Ends that wait, unless it is for a later step. No member is copying the checkpoint of `step`.
   void record_end_of_copies(std::uint64_t step);
   // Returns true while such a machine must stay. After a signal, it has less time than in a resize.
@@ -65,6 +68,7 @@ class MemberDrain {
   std::size_t lost_log_count_ = 0;  // Of the members that have stopped since the last checkpoint.
   bool requests_checkpoint_ = false;
   std::uint64_t awaited_checkpoint_step_ = 0;  // 0 if there is none.
+  std::uint64_t keep_end_step_ = 0;            // See keep_pending_checkpoint.
   Duration timeout_{};                         // Of a stop at the current width.
   Duration round_time_{};                      // A moving average.
   std::optional<TimePoint> round_end_time_;

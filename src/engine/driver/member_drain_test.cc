@@ -116,6 +116,20 @@ TEST_F(MemberDrainTest, StoppingMemberWaitsForTheCheckpointThatReplacesItsLog) {
   EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/false, 0s));
 }
 
+TEST_F(MemberDrainTest, AwaitedCheckpointIsNotReplacedUntilItCanBeConfirmed) {
+  state.set_step(7);
+  state.set_pending_checkpoint_step(7);
+  drain.await_checkpoint(/*step=*/7);
+  drain.keep_pending_checkpoint(state);
+  for (const bool is_replaced : {false, false, false, true}) {
+    wire::RoundSummary directives;
+    directives.set_requests_checkpoint(true);
+    drain.add_directives(state, directives);
+    EXPECT_EQ(directives.requests_checkpoint(), is_replaced) << "step=" << state.step();
+    run_round();
+  }
+}
+
 TEST_F(MemberDrainTest, WaitForACheckpointGrowsWithTheSearchAndEndsWithItsCopies) {
   drain.await_checkpoint(/*step=*/7);
   EXPECT_FALSE(drain.awaits_checkpoint(state, /*is_resize=*/false, 10s));

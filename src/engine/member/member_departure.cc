@@ -107,9 +107,14 @@ bool AttemptMember::needs_draining_nodes(const wire::QueryActivity& query) {
     if (!links_.is_awaited(node_id)) links_.probe_busy_link(node_id);
   }
   const auto is_awaited = [this](NodeId node_id) { return links_.is_awaited(node_id); };
-  const std::uint64_t checkpoint_step = query.replacing_checkpoint_step();
-  const bool is_copying = checkpoint_step != 0 && (is_before_step_end(checkpoint_step - 1) ||
-                                                   job_->copy_sender->is_copying(checkpoint_step));
+  bool is_copying = false;
+  if (std::uint64_t step = query.replacing_checkpoint_step(); step != 0) {
+    // A later checkpoint can have replaced that one, and cancelled its copies.
+    for (const EntryPointer& entry : log_.list_protected_entries()) {
+      if (entry->header.is_checkpoint()) step = std::max(step, entry->header.step());
+    }
+    is_copying = is_before_step_end(step - 1) || job_->copy_sender->is_copying(step);
+  }
   return phase_ != Phase::kFailed &&
          (replay_ || is_copying || is_before_step_end(query.leaving_step()) ||
           std::ranges::any_of(query.leaving_node_ids(), is_awaited));

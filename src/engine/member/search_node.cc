@@ -607,8 +607,8 @@ void SearchNode::send_listing(const wire::Invite& invite, EntryList entries,
         encode_listing(entries, job_digest, *answer);
         if (is_source) encode_continuations(entries, known_ids, *answer);
       };
-  // The listing of a handover is short, and another job's task must not make this node look lost.
-  if (invite.omits_outputs()) {
+  // In a planned stop, a long task must not make this node look lost.
+  if (invite.omits_outputs() || answer->has_planned_end()) {
     encode_entries();
     return check_links(invite, answer, reply);
   }
