@@ -112,6 +112,20 @@ TEST_F(StoreFaultTest, HungStoresKeepTheirDataAndMarks) {
   EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
 }
 
+TEST_F(StoreFaultTest, WriteThatOutlastsItsTimeoutKeepsTheMark) {
+  cluster_.set_store_hung(1, true);
+  cluster_.submit_job(0, "held");
+  cluster_.simulator.run_for(4500ms);
+  cluster_.set_store_hung(1, false);
+  cluster_.simulator.run_for(10ms);
+  // This write precedes the retry of the first one.
+  cluster_.submit_job(0, "held again");
+  cluster_.simulator.run_for(10ms);
+  for (const NodeId node : {1, 2}) cluster_.simulator.crash_node(node);
+  cluster_.simulator.start_node(1);
+  EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.get_service(1).is_healthy(); }, 30s));
+}
+
 // One of the drivers is the coordinator.
 TEST_F(StoreFaultTest, JobOfADriverWithAHungStoreCompletesOnAnotherNode) {
   for (NodeId driver = 0; driver < 3; ++driver) {

@@ -263,14 +263,20 @@ void Replica::start_write() {
         is_writing_ = false;
         start_write();
         for (const auto& callback : callbacks) callback(rows.has_value());
-      });
+      },
+      // The note of the next write is computed from the index, which must match the store.
+      [this, update](const std::vector<StoredRecord>& rows) { index_update(*update, rows); });
 }
 
-void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
+void Replica::index_update(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
   if (update.state) set_synced_state(*update.state);
   corrupt_ids_.clear();
   for (const StoredRecord& row : rows) index_written_row(row);
   update_metrics();
+}
+
+void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
+  index_update(update, rows);
   // The store keeps its data and its mark, but has missed writes.
   if (!is_writable()) is_caught_up_ = false;
   has_failed_write_ = false;

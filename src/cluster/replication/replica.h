@@ -142,6 +142,7 @@ class Replica {
   void sync_state(SyncCallback callback);
   void set_synced_state(ReplicaState state);
   void start_write();
+  void index_update(const StoreUpdate& update, const std::vector<StoredRecord>& rows);
   void finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows);
   void index_written_row(const StoredRecord& row);
   void handle_failed_write(const std::vector<Record>& records);

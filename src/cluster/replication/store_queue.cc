@@ -25,13 +25,14 @@ StoreQueue::StoreQueue(Environment& environment, RecordStore& store, JobMetrics&
 }
 
 void StoreQueue::submit_operation(StoreAccess access, std::function<void(RecordStore&)> work,
-                                  std::function<void(bool)> completion) {
+                                  std::function<void(bool)> completion,
+                                  std::function<void()> on_late_success) {
   const bool is_hung = stalled_check_count_ >= kMaxStalledCheckCount;
   if (access != StoreAccess::kLoad && (is_damaged_ || is_hung)) {
     return timers_.run_after({}, std::bind_front(std::move(completion), false));
   }
   const std::uint64_t id = next_operation_id_++;
-  operations_[id] = {access, std::move(completion)};
+  operations_[id] = {access, std::move(completion), std::move(on_late_success)};
   const auto outcome = std::make_shared<Outcome>(Outcome::kSucceeded);
   executor_.submit_work(
       [&store = store_, access, work = std::move(work), outcome] {
@@ -55,7 +56,8 @@ void StoreQueue::finish_operation(std::uint64_t id, Outcome outcome) {
   if (outcome != Outcome::kSucceeded) ++metrics_.store_errors;
   if (operation.access == StoreAccess::kLoad) is_damaged_ = false;
   if (outcome == Outcome::kDamaged && !std::exchange(is_damaged_, true)) listener_.on_damaged();
-  if (operation.completion) operation.completion(outcome == Outcome::kSucceeded);
+  if (operation.completion) return operation.completion(outcome == Outcome::kSucceeded);
+  if (outcome == Outcome::kSucceeded) operation.on_late_success();
 }
 
 void StoreQueue::schedule_check() {
@@ -71,7 +73,7 @@ void StoreQueue::check_store() {
   if (!std::exchange(is_scrubbing_, true)) {
     submit_operation(
         StoreAccess::kRead, [](RecordStore& store) { store.scrub_files(); },
-        [this](bool /*has_succeeded*/) { is_scrubbing_ = false; });
+        [this](bool /*has_succeeded*/) { is_scrubbing_ = false; }, [] {});
   }
   if (is_idle) return;
   if (++stalled_check_count_ != kMaxStalledCheckCount) return;

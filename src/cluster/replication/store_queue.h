@@ -36,15 +36,22 @@ class StoreQueue {
   StoreQueue(Environment& environment, RecordStore& store, JobMetrics& metrics, Listener listener);
 
   // Passes the result of `work(store)` to `completion`, never inside the call, or std::nullopt
-  // after a failure. Work that has timed out still runs when the store resumes.
-  template <typename Work, typename Completion>
-  void submit_work(StoreAccess access, Work work, Completion completion) {
-    using Result = std::optional<decltype(work(store_))>;
+  // after a failure. Work that has timed out still runs when the store resumes, and then passes its
+  // result to `on_late_result`, before any further operation is accepted.
+  template <typename Work, typename Completion,
+            typename Value = std::invoke_result_t<Work, RecordStore&>>
+  void submit_work(
+      StoreAccess access, Work work, Completion completion,
+      std::type_identity_t<std::function<void(const Value&)>> on_late_result = nullptr) {
+    using Result = std::optional<Value>;
     const auto result = std::make_shared<Result>();
     submit_operation(
         access, [work = std::move(work), result](RecordStore& store) { *result = work(store); },
         [completion = std::move(completion), result](bool has_succeeded) {
           completion(has_succeeded ? std::move(*result) : Result());
+        },
+        [on_late_result = std::move(on_late_result), result] {
+          if (on_late_result) on_late_result(**result);
         });
   }
 
@@ -53,10 +60,12 @@ class StoreQueue {
   struct Operation {
     StoreAccess access = StoreAccess::kRead;
     std::function<void(bool)> completion;  // Empty after a timeout.
+    std::function<void()> on_late_success;
   };
 
   void submit_operation(StoreAccess access, std::function<void(RecordStore&)> work,
-                        std::function<void(bool)> completion);
+                        std::function<void(bool)> completion,
+                        std::function<void()> on_late_success);
   void finish_operation(std::uint64_t id, Outcome outcome);
   void schedule_check();
   void check_store();
