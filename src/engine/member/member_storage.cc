@@ -28,7 +28,8 @@ wire::StorageLoad measure_storage_load(const RunStore& run_store, const DiskUsag
 bool can_take_fewer_ranges(const StorageFailures& failures, std::uint64_t room_bytes) {
   // A smaller part does not repay the risk of another recovery.
   constexpr std::uint64_t kMaxReductionFactor = 8;
-  return room_bytes > failures.failed_run_bytes / kMaxReductionFactor;
+  // A node that returns can become the driver, and get the whole open step again.
+  return failures.count <= 1 && room_bytes > failures.failed_run_bytes / kMaxReductionFactor;
 }
 
 }  // namespace neroli
