@@ -7,4 +7,4 @@ so four of five nodes waited for the fifth.
 
 **Fix.** The first write after a hang includes the unwritten records. **Cost:** during a hang, each refused write handles them again.
 
-**Test.** That seed passed with the fix, but any change redraws it. No test aims at this window.
+**Test.** That seed passed with the fix, but any change redraws it. A second fix, which indexes a write that ends after its timeout, has its own test, and probably makes this one redundant.
