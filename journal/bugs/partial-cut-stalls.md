@@ -19,7 +19,7 @@ Simulated seconds from the cut to the result, for silent cuts:
 
 **Cost.** A check among 128 nodes opens 8,128 connections. A node that pauses for 1.5 to 3 s during a recovery from a silence is now excluded, where its late reply used to count.
 
-**What remains.** In about 1% of the cuts of nine nodes, hedged frames pass every failed link, so no attempt fails and no link is checked. The search then advances, but took up to 29 s instead of 1.
+**What remains.** In about 1% of the cuts of nine nodes, hedged frames pass every failed link, so no attempt fails and no link is checked. The search then advances, but took up to 29 s.
 The likely cause is a detour of 500 ms in each of the trace's queries. Congestion was not measured again.
 
 **Tests.** `PartialCutTest` and `simulation_wide_partial_cut` require 25 s of every seed again. `PeerHealthTest.DoesNotBackOffForAPeerWhoseLinksLosePings`.
