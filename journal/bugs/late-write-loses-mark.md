@@ -12,3 +12,5 @@ so the note did not match the store. That is safe, because a mismatch only remov
 **Cost.** None.
 
 **Test.** `StoreFaultTest.WriteThatOutlastsItsTimeoutKeepsTheMark`.
+
+A second model fixed the same seed at the same time, by adding the unwritten records to the first write after a hang (23a7b301). That is removed: it handled them again in each refused write, and had no test.

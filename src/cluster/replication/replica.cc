@@ -224,13 +224,6 @@ void Replica::start_write() {
   is_writing_ = true;
   queued_bytes_ = 0;
   const auto update = std::make_shared<StoreUpdate>();
-  // A hung write can have reached the store but not the index. Without its records, this write's
-  // note would not match the store.
-  if (is_hung_) {
-    unwritten_ended_bytes_ = 0;
-    for (auto& [id, record] : std::exchange(unwritten_records_, {}))
-      queued_records_.push_back(std::move(record));
-  }
   // The flag must precede the first records, which would otherwise imply an established store.
   if (state_ != synced_state_ || !is_writable() ||
       (!state_.is_established && !queued_records_.empty()))
