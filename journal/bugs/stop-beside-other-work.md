@@ -11,6 +11,9 @@ The tests of the rule are `PeerHealthTest.FewPunctualTicksDoNotHideAStarvation` 
 The listing after a handover or its timeout is now encoded on the event thread: `PlannedStopTest.HandoverExcludesNoMemberWhoseThreadIsBusy`.
 With the [other fixes](stop-deadlines.md), none of 450 seeds of `OverlappingStopTest` counts a recovery or takes 30 s. They overlap a stop with another stop, a resize or a second job.
 
+**Open: overlaps beside other faults.** `--combined` and `--resized` still excuse overlapping stops. Without that excuse, and before the change of the listing, 4 of 200 graceful seeds counted too many recoveries.
+Three had stragglers and timeouts far below the defaults, and in one the stopped nodes had returned with empty disks. They were not run again.
+
 **Open: an idle member's stop.** In seed 1056 of `--combined`, a second job had taken seven of nine machines. They stayed idle members with trace entries. One of them stopped, and the next attempt
 had only the two machines of the share, so all seven sent their entries to those. With 175 ms per task and write, that took 165 s. The process used to exit after 60 s, with a recovery.
 It now waits and repeats nothing, but still exceeds that check's 65 s. Keeping such machines as idle members needs a replay plan that tells holders from working members, and was not built.
