@@ -120,7 +120,7 @@ void JobDriver::publish_totals() {
   node_.record_totals(request_.job_id, totals, /*saves_progress=*/true);
   std::vector<NodeId> holder_ids = list_copy_receivers(environment_, /*prefers_nodes=*/true);
   std::erase_if(holder_ids, [this](NodeId node_id) { return !host_.is_node_ready(node_id); });
-  holder_ids.resize(std::min(holder_ids.size(), kHolderCount));
+  if (holder_ids.size() > kHolderCount) holder_ids.resize(kHolderCount);
   if (!holder_ids.empty())
     node_.call_nodes(call, std::move(holder_ids), [](const GatherReplies& /*replies*/) {});
 }
