@@ -41,6 +41,21 @@ TEST(WideCheckpointTest, RetirementOfOneMemberCausesNoCheckpoint) {
   EXPECT_LT(compute_repeated_share(job.verify_result(0)), 0.1);
 }
 
+TEST(WideCheckpointTest, FirstFailureCausesNoExpensiveCheckpoint) {
+  constexpr std::size_t kLossDepth = 60;
+  Scenario scenario = create_long_job_scenario(/*node_count=*/9, /*seed=*/1);
+  scenario.tuning.significant_share_divisor = 4;
+  scenario.tuning.conversion_depth = 40;
+  scenario.tuning.byte_cost = 1'000'000;
+  RunningJob job(scenario, kLossDepth);
+  job.simulator.power_off_node(4);
+  job.wait_for_depth(0, kLossDepth + 20);
+  ASSERT_EQ(job.count_probes("engine.recovery"), 1);
+  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0);
+  job.simulator.power_off_node(6);
+  EXPECT_LT(compute_repeated_share(job.verify_result(0)), 0.5);
+}
+
 TEST(CopyPlacementFaultTest, LossOfAdjacentMachinesNeedsNoOutputEntryBeforeTheCheckpoint) {
   Scenario scenario = create_long_job_scenario(/*node_count=*/9, /*seed=*/1);
   scenario.tuning.max_old_output_bytes = 0;

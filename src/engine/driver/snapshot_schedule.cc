@@ -159,12 +159,24 @@ bool SnapshotSchedule::needs_third_copy(const wire::SearchState& state) const {
              kMaxRepairsPerFailure * static_cast<double>(failure_count) * repair_time;
 }
 
-bool SnapshotSchedule::must_expect_failure(const wire::SearchState& state,
-                                           double unsaved_share) const {
+bool SnapshotSchedule::is_wide_search(const wire::SearchState& state) const {
+  return worker_count_ == 0 && !is_significant_share(1, state.width(), tuning_);
+}
+
+// A replay ends with an empty summary, by which a snapshot would cost nothing.
+bool SnapshotSchedule::awaits_snapshot_size(const wire::SearchState& state) const {
+  return step_count_ == 0 && is_wide_search(state);
+}
+
+bool SnapshotSchedule::must_expect_failure(const wire::SearchState& state, double unsaved_share,
+                                           double cost_share) const {
   // Workers vanish together, and only copies on the nodes outlast them.
   const std::size_t lost_count =
       worker_count_ > 0 && is_node_checkpoint_due(state) ? worker_count_ : 1;
-  return get_sum(state.counters(), kRecoveryCounter) > 0 ||
+  // Among many nodes, one failure is too little evidence for an expensive checkpoint.
+  constexpr double kMaxCostShare = 0.01;
+  const bool ignores_first_failure = is_wide_search(state) && cost_share > kMaxCostShare;
+  return get_sum(state.counters(), kRecoveryCounter) > (ignores_first_failure ? 1U : 0U) ||
          unsaved_share * static_cast<double>(lost_count * tuning_.significant_share_divisor) >=
              state.width();
 }
@@ -174,7 +186,7 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   if (!is_checkpoint_useful(state, tuning_)) return false;
   // The replay of a conversion takes as long as that of dozens of steps.
   if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
-  if (is_copying_) return false;
+  if (is_copying_ || awaits_snapshot_size(state)) return false;
   const TimePoint now = environment_.clock->get_time();
   const Duration search_time = std::max(now - start_time_, get_search_time(state));
   const Seconds unsaved_time =
@@ -183,10 +195,10 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
   const std::uint64_t recovery_count =
       worker_count_ == 0 ? count_node_failures(state) : get_sum(state.counters(), kRecoveryCounter);
   const Seconds failure_time = estimate_failure_interval(search_time, recovery_count);
+  const Seconds copy_cost =
+      compute_copy_cost(estimate_copy_time(state, snapshot_bytes_, tuning_), state);
   // The slowest member's copy also delays a round.
-  const Seconds cost =
-      compute_copy_cost(estimate_copy_time(state, snapshot_bytes_, tuning_), state) +
-      std::chrono::nanoseconds(tuning_.slot_cost * state.width());
+  const Seconds cost = copy_cost + std::chrono::nanoseconds(tuning_.slot_cost * state.width());
   const double replay_share = estimate_replay_share(state);
   const Seconds min_interval = tuning_.min_checkpoint_interval;
   const bool is_pending = state.pending_checkpoint_step() != 0;
@@ -194,7 +206,8 @@ bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
     const Seconds ordinary_interval = compute_young_interval(
         cost / replay_share, tuning_.machine_failure_interval / std::max(state.width(), 1U));
     if (unsaved_time >= std::max(min_interval, ordinary_interval)) return true;
-    if (!must_expect_failure(state, unsaved_time / search_time)) return false;
+    if (!must_expect_failure(state, unsaved_time / search_time, copy_cost / search_time))
+      return false;
   }
 
   // The intervals grow with the search, so the number of these checkpoints is logarithmic in its
@@ -227,6 +240,7 @@ bool SnapshotSchedule::is_gap_checkpoint_due(const wire::SearchState& state) con
 }
 
 bool SnapshotSchedule::is_snapshot_due(const wire::SearchState& state) const {
+  if (awaits_snapshot_size(state)) return false;
   // A search that spills waits for the disk. Any other loses one of its threads to the compression.
   constexpr int kMaxIntervalsPerWriteTime = 30;
   const int thread_count = has_spilled_ ? 1 : std::max(static_cast<int>(state.thread_count()), 1);

@@ -36,11 +36,14 @@ class SnapshotSchedule {
   [[nodiscard]] Duration estimate_node_copy_time(const wire::SearchState& state) const;
   [[nodiscard]] bool is_node_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool needs_third_copy(const wire::SearchState& state) const;
+  // Returns true if all members are nodes, and none has a significant share of the work.
+  [[nodiscard]] bool is_wide_search(const wire::SearchState& state) const;
+  [[nodiscard]] bool awaits_snapshot_size(const wire::SearchState& state) const;
   [[nodiscard]] bool is_snapshot_due(const wire::SearchState& state) const;
   // Returns true if a failure within the search's duration is likely, or would repeat a significant
-  // share of its work.
-  [[nodiscard]] bool must_expect_failure(const wire::SearchState& state,
-                                         double unsaved_share) const;
+  // share of its work. `cost_share` is the cost of a copy over the search's time so far.
+  [[nodiscard]] bool must_expect_failure(const wire::SearchState& state, double unsaved_share,
+                                         double cost_share) const;
   [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
   [[nodiscard]] bool is_gap_checkpoint_due(const wire::SearchState& state) const;
 

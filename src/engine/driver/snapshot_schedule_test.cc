@@ -33,6 +33,8 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     double growth = 1;  // Of a snapshot, per step.
     int step_seconds = 1;
     std::uint64_t table_load = 0;
+    // If not 0, the search has a checkpoint from its start, and the attempt begins with a replay.
+    std::uint64_t resumed_seconds = 0;
   };
 
   // Runs 30 steps. Each checkpoint is confirmed at once.
@@ -66,12 +68,17 @@ class SnapshotScheduleTest : public testing::Test, public Clock {
     std::vector<int> seconds;
     node_checkpoint_seconds_.clear();
     snapshot_seconds_.clear();
+    if (search.resumed_seconds > 0) {
+      state.set_checkpoint_step(1);
+      add_sum(counters, kElapsedMicrosecondCounter, search.resumed_seconds * 1'000'000);
+    }
     for (int step = 1; step <= 30; ++step) {
       time_ += std::chrono::seconds(search.step_seconds);
       add_sum(counters, kElapsedMicrosecondCounter, search.step_seconds * 1'000'000ULL);
       std::uint64_t& output_bytes = summary.mutable_counters()->at(kOutputByteCounter);
       output_bytes = static_cast<std::uint64_t>(static_cast<double>(output_bytes) * search.growth);
-      schedule.add_round(state, summary);
+      const bool is_replay = step == 1 && search.resumed_seconds > 0;
+      schedule.add_round(state, is_replay ? wire::RoundSummary() : summary);
       wire::RoundSummary directives;
       schedule.add_directives(state, directives);
       if (directives.requests_snapshot()) {
@@ -161,6 +168,28 @@ TEST_F(SnapshotScheduleTest, LongSearchOnHundredsOfMachinesMakesCheckpointsAtEqu
 TEST_F(SnapshotScheduleTest, WideSearchExpectsAFurtherFailureAfterItsFirst) {
   EXPECT_THAT(list_checkpoint_seconds({.width = 500, .recovery_count = 1}),
               testing::SizeIs(testing::Gt(4)));
+}
+
+TEST_F(SnapshotScheduleTest, WideSearchDoesNotTakeTheSizeOfItsSnapshotsFromAReplay) {
+  const Search search{.width = 500,
+                      .recovery_count = 1,
+                      .copy_milliseconds = 5000,
+                      .step_seconds = 20,
+                      .table_load = 1,
+                      .resumed_seconds = 60};
+  EXPECT_GT(list_checkpoint_seconds(search).at(0), 20);
+  EXPECT_GT(list_snapshot_seconds(search).at(0), 20);
+}
+
+TEST_F(SnapshotScheduleTest, ExpensiveCheckpointOfAWideSearchNeedsASecondFailure) {
+  Search search{
+      .width = 500, .recovery_count = 1, .copy_milliseconds = 3000, .resumed_seconds = 80};
+  EXPECT_THAT(list_checkpoint_seconds(search), testing::IsEmpty());
+  search.recovery_count = 2;
+  EXPECT_EQ(list_checkpoint_seconds(search).at(0), 2);
+  search.recovery_count = 1;
+  search.width = 40;
+  EXPECT_EQ(list_checkpoint_seconds(search).at(0), 1);
 }
 
 TEST_F(SnapshotScheduleTest, UntimedCopiesAreNotFree) {

@@ -121,6 +121,9 @@ std::optional<StepTask> MemberTable::take_sealed_task(const std::vector<bool>& s
 
 RoundPlan MemberTable::plan_lookahead() {
   if (get_table_load() > 0) {
+    // The first round after a replay has only just computed table_loads_. A lookahead without units
+    // would be missing from the balancer's first report. See journal/faults-on-499-machines.md.
+    if (state_.width() > context_->node.tuning.significant_share_divisor) update_units();
     RoundPlan plan = plan_preparation();
     // A member that has just joined does not know the input map, and therefore no sources.
     if (has_watermarks() && slot_ < partition_plan_.input_width) plan_sealed_lookahead(plan);

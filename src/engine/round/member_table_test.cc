@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "base/errors.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/resources/test_helpers.h"
@@ -77,6 +79,43 @@ TEST(MemberTableTest, MisplacedRunsDoNotExceedMaxPositions) {
     const std::optional<wire::SearchState> state = run_search(position_count, depth);
     EXPECT_FALSE(state && has_search_failed(*state)) << "depth=" << depth;
   }
+}
+
+// A table that follows a replay computes its table loads, and thus its units, in its first round.
+TEST(MemberTableTest, FirstLookaheadOfAWideSearchReportsItsUnits) {
+  TestRunStore store;
+  NodeResources node;
+  node.memory = plan_memory(std::uint64_t{1} << 30, 1, 1, node.tuning);
+  node.run_store =
+      std::make_shared<RunStore>(*store.file_system, MemoryAccountant(), RunStore::Limits());
+  wire::Invite invite;
+  invite.set_canonical_puzzle(serialize_puzzle(generate_random_puzzle(2, BoardSize::kSmall)));
+  wire::SearchState state = create_initial_state(invite);
+  state.set_representation_kind(static_cast<std::uint32_t>(RepresentationKind::kMatrices));
+  state.add_members();
+  const auto context = std::make_shared<AttemptContext>(node, "job", invite);
+  const auto run_tasks = [](MemberTable& table) {
+    RoundPlan plan = table.plan_round();
+    for (RoundTask& task : plan.tasks) {
+      TaskResult result = execute_task(*plan.input, task);
+      table.add_result(result);
+    }
+  };
+  MemberTable first_table(context, 0, state, PartitionPlan{});
+  while (first_table.get_state().table_load() == 0) {
+    ASSERT_FALSE(is_search_ended(first_table.get_state()));
+    run_tasks(first_table);
+    first_table.end_round(wire::RoundSummary(first_table.get_report()));
+  }
+
+  state = first_table.get_state();
+  state.set_width(node.tuning.significant_share_divisor + 1);
+  while (std::cmp_less(state.members_size(), state.width())) state.add_members();
+  MemberTable resumed_table(context, 0, state, PartitionPlan{});
+  run_tasks(resumed_table);
+  const RoundPlan lookahead = resumed_table.plan_lookahead();
+  ASSERT_NE(lookahead.input, nullptr);
+  EXPECT_NE(lookahead.input->unit_prefixes, nullptr);
 }
 
 }  // namespace
