@@ -265,6 +265,8 @@ class RequestIsolationTest(ClusterTestCase):
         # About as many as submissions could add, so that the backup of a full queue fits.
         job_count = sum(reply.get("imported_count", 0) for reply in replies)
         self.assertAlmostEqual(job_count, 14_000, delta=1000)
+        # The peak is 58 to 63 MiB, which is too close to --memory for an exact bound.
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 68)
         self.assertEqual(len(self.call_api("GET", "/v1/jobs", 200, limit=10)["jobs"]), 10)
 
 

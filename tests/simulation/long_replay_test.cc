@@ -39,7 +39,7 @@ class LongReplayTest : public testing::TestWithParam<std::optional<std::uint64_t
 TEST_P(LongReplayTest, StepsWithoutSourcesUseAllMembers) {
   RunningJob job(create_long_replay_scenario(GetParam()), kLateLossDepth);
   for (const NodeId node_id : kHolderIds) job.simulator.power_off_node(node_id);
-  EXPECT_LT(measure_recovery(job), 1.8);
+  EXPECT_LT(measure_recovery(job), 1.7);
   EXPECT_GT(job.count_probes("engine.partition_sourceless_steps"), 0);
   job.verify_result(0);
 }
@@ -51,7 +51,7 @@ TEST_P(LongReplayTest, StepsWithoutSourcesUseAllMembersAfterARestart) {
   for (NodeId node_id = 0; node_id < kLongReplayNodeCount; ++node_id) {
     if (job.simulator.is_running(node_id)) job.simulator.restart_node(node_id);
   }
-  EXPECT_LT(measure_recovery(job), 2.2);
+  EXPECT_LT(measure_recovery(job), 1.9);
   job.verify_result(0);
 }
 
@@ -60,7 +60,7 @@ TEST_P(LongReplayTest, HolderThatReturnsShortensTheReplay) {
   RunningJob job(create_long_replay_scenario(GetParam()), kLateLossDepth);
   for (const NodeId node_id : kHolderIds) job.simulator.pause_node(node_id);
   job.simulator.schedule_action(kPauseDuration, [&] { job.simulator.resume_node(kHolderIds[1]); });
-  EXPECT_LT(measure_recovery(job), 0.6);
+  EXPECT_LT(measure_recovery(job), 0.5);
   EXPECT_EQ(job.count_probes("engine.plan_replay_again"), 1);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
 }

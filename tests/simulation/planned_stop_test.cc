@@ -10,7 +10,8 @@ namespace {
 
 // Sends SIGTERM, runs `after_signal`, and returns the time until the last of the nodes has stopped.
 Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids,
-                         const std::function<void()>& after_signal = nullptr) {
+                         const std::function<void()>& after_signal = nullptr,
+                         Duration timeout = 60s) {
   Simulator& simulator = job.cluster.simulator;
   const Duration start_time = simulator.get_time();
   for (const NodeId node_id : node_ids) {
@@ -20,7 +21,8 @@ Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids,
   }
   if (after_signal) after_signal();
   const auto is_running = [&](NodeId node_id) { return simulator.is_running(node_id); };
-  EXPECT_TRUE(simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, 60s));
+  EXPECT_TRUE(
+      simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, timeout));
   return simulator.get_time() - start_time;
 }
 
@@ -128,14 +130,26 @@ TEST(PlannedStopTest, HandoverWaitsForTheLastRoundOfMembersThatANarrowingLeavesO
   EXPECT_GT(wait_count, 0);
 }
 
-// The tasks that start within one second take 25 to 50 s.
+// Each task of node 1 takes 40 to 80 s.
 TEST(PlannedStopTest, TaskThatOutlastsTheHandoverTimeoutCountsNoRecovery) {
   RunningJob job(create_long_job_scenario(3, 1));
-  job.simulator.slow_down_compute(1, 250);
+  job.simulator.slow_down_compute(1, 400);
+  job.simulator.run_for(1s);
+  EXPECT_GT(terminate_nodes(job, {2}, nullptr, /*timeout=*/10min), SearchTuning().handover_timeout);
+  job.simulator.slow_down_compute(1, 1);
+  expect_no_repeated_work(job, 0);
+}
+
+// Expected failure; see docs/known-issues.md. The tasks that start in one second take 200 to 400 s.
+TEST(PlannedStopTest, TaskOfSeveralMinutesCountsNoRecovery) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  job.simulator.slow_down_compute(1, 2000);
   job.simulator.run_for(1s);
   job.simulator.slow_down_compute(1, 1);
-  EXPECT_GT(terminate_nodes(job, {2}), SearchTuning().handover_timeout);
-  expect_no_repeated_work(job, 0);
+  terminate_nodes(job, {2}, nullptr, /*timeout=*/10min);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_LE(statistics.recoveries, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(statistics.recoveries, 0), "recoveries");
 }
 
 TEST(PlannedStopTest, StopOutlastsItsTimeoutWhileItsRunsAreBeingSent) {
