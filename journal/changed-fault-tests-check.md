@@ -78,3 +78,30 @@ A third model, which wrote none of these, read the changes after 8d3f729f. It ra
 | `TestProxy` | Sets `TCP_NODELAY`. | The proxy was wrong. The cuts, the order and the required duplicates are unchanged. |
 | `SnapshotScheduleTest`, tests of the balancer, watermarks and claims | Follow the new policies. | No fault tests. A wide search makes fewer checkpoints by design. The balancer's first epoch may move 10 units instead of 6. |
 | Seeds, models, planted bugs, required probes | More thresholds, behaviors, bugs and probes. None is removed. | Stricter. |
+
+## The fixes after 90d1b94c
+
+A fourth model, which wrote none of these, read each commit's changes, and ran the old setups of the first two rows of each table.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `PlannedStopTest.TaskThatOutlastsTheHandoverTimeout*` | No longer an expected failure, but its slowdown fell from 400 to 250, and ended before the signal. | **Was looser.** Corrected: the old fault is back, and passes on 10 seeds, in stops of 400 to 530 s. A task of over 120 s still counts a recovery, and now has a row and an expected failure. |
+| `LongReplayTest`, which is new | A later commit raised its bounds from 1.5, 1.8 and 0.5 to 1.8, 2.2 and 0.6. | Eight seeds reach 1.57, 1.76 and 0.31, so the first bound was wrong. Now 1.7, 1.9 and 0.5: **two are still looser.** A new start would take about 1.3. |
+| `test_import_stops_at_a_full_queue*`, which replaces `known_bug_queue_memory` | A later commit admitted more jobs, and dropped the bound of 64 MiB. | **Looser.** Eight runs took 59 to 62 MiB, and its author's up to 63. It has a bound again, but of 68 MiB. |
+| `external_holders.pml` | The coordinator can fail, but an unlisted worker wrote no files. | Corrected: the model holds without that assumption. Stricter. |
+| `known_bug_linked_store_directory` | Replaced by a test that deletes the directory, instead of renaming it. | [The old test was wrong](bugs/linked-store-directory.md). **No test has a failed file system.** |
+| `--combined` | Fails on a stop's timeout. Still excuses overlapping stops, whose row had been removed. | Stricter. Without the excuse, 1 of 160 runs of stops failed. Corrected: the row is back. |
+
+| test | change | verdict |
+| --- | --- | --- |
+| `SnapshotEvictionTest.WipeRepeats*`, `ReplayTest.DriverWaits*` | Each of six seeds that evicts; the late nodes hold both copies. | As strict. The old setups fail only their premise, a probe, and the limits are unchanged. |
+| `SpillTest.MemberWithASmallDisk*`, `RollingRestartRepeatsNothing` | 30,000 bytes instead of 50,000; each batch includes the driver. | Harder faults with the same limits. The old setups pass too. |
+| `PartialCutTest`, `WorkerLossTest`, `SlowShortDiskTest`, `MemberWithATinyDisk*`, `PackOnSlowLinks*`, the concurrent submissions; `faults_combined`, `faults_large_random_auto`, `faults_stop-during-stall` | No expected failure or excepted seed remains. | Stricter: 25 s and 0.3 hold for every seed again. |
+| `HandoverWaitsForTheLastRound*`, `--stops`, required probes, `catch_up.pml`, `CatchUpTest` | More start depths, settings, probes and faults. A new cluster waits for a loading store again. | Stricter. No planted bug has changed. |
+| `TraceLimitTest` | The new start needs `carry`. | As strict: the old puzzle must now end without a recovery. |
+| `RunStoreTest`, `RecoveryPlanTest`, `MemberDrainTest`, the tests of listings, histories and linked stores | Follow deferred spills, the widths of steps and the release by copies. | As strict: a full disk still throws, on the retry or without headroom. |
+| `TokenRevocationTest` | A revocation is exported. | As strict on its survival. It now counts in `neroli_job_records` and `has_records`. |
+| The other removed `known_bug_*`; `mistyped_row_with_comment`, `representation_restart` | Regular tests; triggers that still fail. | As strict, by reading. The tests for `generate_starves` and `job_index_memory` are smaller, and the latter measures no memory. |
+
+**Promises.** The guarantees now state that a node exceeds `--memory` if it starts with too many jobs, or drives a solution beyond the stated length. A half-closed connection ends its `wait`, and
+a stalled transfer that blocks others ends after 5 s. "Rarely 40 s" for partial cuts is the text of 0.5.0.

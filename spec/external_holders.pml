@@ -32,7 +32,7 @@ end:
 #else
   :: d_step { is_granted && has_entry -> is_share_sent = true }
 #endif
-  :: d_step { is_share_sent && is_listed && !is_deleted -> has_files = true }
+  :: d_step { is_share_sent && !is_deleted -> has_files = true }
   :: d_step { is_granted = false; is_share_sent = false } /* The files can outlast the share. */
   :: is_grant_unsaved = false /* The coordinator fails. */
   :: d_step { is_listed && !is_granted -> has_files = false }
