@@ -103,5 +103,5 @@ A fourth model, which wrote none of these, read each commit's changes, and ran t
 | `TokenRevocationTest` | A revocation is exported. | As strict on its survival. It now counts in `neroli_job_records` and `has_records`. |
 | The other removed `known_bug_*`; `mistyped_row_with_comment`, `representation_restart` | Regular tests; triggers that still fail. | As strict, by reading. The tests for `generate_starves` and `job_index_memory` are smaller, and the latter measures no memory. |
 
-**Promises.** The guarantees now state that a node exceeds `--memory` if it starts with too many jobs, or drives a solution beyond the stated length. A half-closed connection ends its `wait`, and
+**Promises.** The guarantees now state that a node exceeds `--memory` if it starts with too many jobs, or drives a solution beyond the stated length. Corrected: that has a row again, but no test. A half-closed connection ends its `wait`, and
 a stalled transfer that blocks others ends after 5 s. "Rarely 40 s" for partial cuts is the text of 0.5.0.
