@@ -8,6 +8,8 @@
 
 **Fix.** A node returns only once without progress. All 12 jobs of the tester's script then completed.
 
+The same model then restarted both workers, and the job failed without its retry after 30 s: the failure after a return counted as a repeated one. It no longer counts.
+
 **Cost.** They had 7 to 16 recoveries, where a search whose full nodes never return has 3.
 
 **Test.** `MemberStorageTest.FullNodeReturnsOnlyOnceWithoutProgress`. Twelve simulated searches with such disks did not show the bug.

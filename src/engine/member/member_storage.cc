@@ -29,7 +29,8 @@ bool can_take_fewer_ranges(const StorageFailures& failures, std::uint64_t room_b
   // A smaller part does not repay the risk of another recovery.
   constexpr std::uint64_t kMaxReductionFactor = 8;
   // A node that returns can become the driver, and get the whole open step again.
-  return failures.count <= 1 && room_bytes > failures.failed_run_bytes / kMaxReductionFactor;
+  return failures.count <= 1 && !failures.has_failed_return &&
+         room_bytes > failures.failed_run_bytes / kMaxReductionFactor;
 }
 
 }  // namespace neroli

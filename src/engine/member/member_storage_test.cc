@@ -13,7 +13,9 @@ TEST(MemberStorageTest, FullNodeReturnsOnlyOnceWithoutProgress) {
   failures.record_failure(full_disk, /*progress=*/10);
   EXPECT_TRUE(can_take_fewer_ranges(failures, 400));
   EXPECT_FALSE(can_take_fewer_ranges(failures, 100));
+  failures.has_returned = true;
   failures.record_failure(full_disk, /*progress=*/10);
+  EXPECT_EQ(failures.count, 1U) << "the job has yet to wait for space";
   EXPECT_FALSE(can_take_fewer_ranges(failures, 400));
   failures.record_failure(full_disk, /*progress=*/11);
   EXPECT_TRUE(can_take_fewer_ranges(failures, 400));

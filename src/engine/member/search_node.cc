@@ -529,6 +529,7 @@ void SearchNode::describe_storage(const wire::Invite& invite, MemberJob& job,
     if (can_take_fewer_ranges(storage, std::min(answer.storage_bytes(), spare_bytes))) {
       record_probe("engine.return_with_fewer_ranges");
       storage.last.reset();
+      storage.has_returned = true;
     }
   }
   if (storage.last) *answer.mutable_storage_failure() = *storage.last;

@@ -19,7 +19,9 @@ struct StorageFailures {
   void record_failure(const wire::Failure& failure, std::uint64_t progress) {
     last = failure;
     if (failure.is_disk_full()) ++full_disk_count;
-    count = progress > max_progress ? 1 : count + 1;
+    // A return is no retry: the job has not waited for space.
+    has_failed_return = std::exchange(has_returned, false) && progress <= max_progress;
+    if (!has_failed_return) count = progress > max_progress ? 1 : count + 1;
     max_progress = std::max(progress, max_progress);
   }
 
@@ -33,6 +35,8 @@ struct StorageFailures {
   std::uint32_t retry_count = 0;       // How often a driver has cleared `last` after a wait.
   Duration wait_search_time{};         // The search's time when this node last made it wait.
   std::uint64_t max_progress = 0;
+  bool has_returned = false;                    // With fewer ranges, since the last failure.
+  bool has_failed_return = false;               // The last failure followed that, without progress.
   std::optional<TimePoint> first_decline_time;  // When one first kept this node from driving.
 };
 
