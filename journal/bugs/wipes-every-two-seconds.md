@@ -11,7 +11,8 @@ All runs had four cores of a machine that other builds and tests shared, and eve
 | 20 to 50 | `positions` | before | 45 | 33% after 120 s |
 | 80 to 320 | `positions` | after | not timed | 22% after 100 s, and two restarts at depth 0 |
 
-The program after the fixes was not timed on an idle machine, so the table shows no gain of theirs.
+On an idle machine with `auto`, in three alternating runs, the program before took 18, 17 and 24 s with wipes, against 9, 9 and 12 s. After the fixes it took 18, 20 and 27 s, against 11, 10 and 12 s.
+Both meet the goal, and the fixes show no gain there. At a load of about 130, the program after them reached no new depth for 45 s in one more run.
 
 ## What changed
 
