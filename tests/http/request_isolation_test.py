@@ -1,6 +1,7 @@
 """One entry of a batch does not decide another's status, and no request exhausts a node."""
 
 import json
+import os
 import random
 import signal
 import socket
@@ -105,6 +106,8 @@ class RequestIsolationTest(ClusterTestCase):
         for process in self.processes[1:]:
             process.send_signal(signal.SIGSTOP)
             self.addCleanup(process.send_signal, signal.SIGCONT)
+            # The node can still answer until all its threads have stopped.
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
         start_time = time.monotonic()
         statuses = self.list_statuses("get", {"ids": [job_id, "xyz", *["abc"] * 100]})
         self.assertEqual(statuses, [200] + [503] * 101)
