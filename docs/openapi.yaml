@@ -363,6 +363,7 @@ paths:
     get:
       summary: Export job records
       parameters:
+        - {name: include, in: query, description: Adds the revoked tokens., schema: {type: string, enum: [revocations]}}
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":

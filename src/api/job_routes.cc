@@ -383,11 +383,29 @@ void serve_puzzle_check(const ApiCallPointer& call) {
   check_puzzles(check_call, has_estimate, /*measured_bytes=*/0);
 }
 
+// Revocations need include=revocations, because a client of 0.5.0 counts them as deleted jobs, and
+// would then replace a backup by one without jobs.
 void serve_record_export(const ApiCallPointer& call) {
-  reserve_part(call, [](const ApiCallPointer& admitted, std::size_t page_bytes) {
+  const bool includes_revocations = get_query_value(*call->request, "include") == "revocations";
+  const auto create_response = [includes_revocations](RecordPage& page) {
+    constexpr std::size_t kMaxRevocationLineSize = 512;
+    std::erase_if(page.records, [&](const std::string& line) {
+      return !includes_revocations && line.size() <= kMaxRevocationLineSize &&
+             is_revocation_record(*parse_exported_record(line));
+    });
+    return create_record_page_response(page);
+  };
+  reserve_part(call, [create_response](const ApiCallPointer& admitted, std::size_t page_bytes) {
     admitted->service.export_records(
         get_query_value(*admitted->request, "cursor"), page_bytes,
-        bind_response<RecordPage>(admitted, create_record_page_response));
+        require_value<RecordPage>(admitted, [=](RecordPage page) {
+          run_in_background(
+              admitted,
+              [create_response, shared_page = std::make_shared<RecordPage>(std::move(page))] {
+                return create_response(*shared_page);
+              },
+              admitted->respond);
+        }));
   });
 }
 

@@ -109,7 +109,7 @@ std::vector<Route> list_routes(const RouterContext& context) {
       {"POST", "/v1/check", kAllRoles, serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes,
        false},
       {"POST", kGenerationPath, kWriters, serve_generation, {}, kMaxPuzzleBytes, false},
-      {"GET", "/v1/records", kAllRoles, serve_record_export, {"cursor"}},
+      {"GET", "/v1/records", kAllRoles, serve_record_export, {"cursor", "include"}},
       {"POST", "/v1/records", kAdmins, bind_service(serve_record_import), {}, kMaxImportBodySize},
       {"POST",
        "/v1/cluster/recover",

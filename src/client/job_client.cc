@@ -345,7 +345,17 @@ void JobClient::list_jobs(const QueryParameters& parameters,
 }
 
 void JobClient::export_records(const std::function<bool(const Json&)>& on_item) {
-  read_pages("/v1/records", {}, "records", on_item);
+  bool has_record = false;
+  try {
+    read_pages("/v1/records", {{"include", "revocations"}}, "records", [&](const Json& record) {
+      has_record = true;
+      return on_item(record);
+    });
+  } catch (const BadRequestError&) {
+    if (has_record) throw;
+    // A node of 0.5.0 or earlier refuses the parameter `include`.
+    read_pages("/v1/records", {}, "records", on_item);
+  }
 }
 
 std::size_t JobClient::import_records(std::span<const Json> records,

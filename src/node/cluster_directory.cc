@@ -242,6 +242,14 @@ void require_generated_certificate(const std::filesystem::path& directory,
                   certificate_file.string(), key_file.string()));
 }
 
+void install_staged_certificate(const std::filesystem::path& directory) {
+  if (!has_key_of_staged_certificate(directory)) return;
+  const std::filesystem::path certificate_file = directory / kCertificateFileName;
+  replace_with_owner(certificate_file, [&] {
+    rename_file_durably(get_staged_path(certificate_file), certificate_file);
+  });
+}
+
 void write_new_certificate(const std::filesystem::path& directory,
                            const std::vector<NodeConfig>& nodes) {
   std::set<std::string> https_hosts;
@@ -251,16 +259,11 @@ void write_new_certificate(const std::filesystem::path& directory,
   if (https_hosts.empty()) return;
   const CertificateFiles files = create_self_signed_certificate(https_hosts);
   const std::filesystem::path certificate_file = directory / kCertificateFileName;
-  const auto install_certificate = [&] {
-    replace_with_owner(certificate_file, [&] {
-      rename_file_durably(get_staged_path(certificate_file), certificate_file);
-    });
-  };
   // The key must match one of the two certificates at every moment.
-  if (has_key_of_staged_certificate(directory)) install_certificate();
+  install_staged_certificate(directory);
   write_cluster_file(get_staged_path(certificate_file), files.certificate_pem, kPublicMode);
   write_cluster_file(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
-  install_certificate();
+  install_staged_certificate(directory);
 }
 
 void require_extensible_certificate(const ClusterConfig& config,

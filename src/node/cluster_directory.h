@@ -57,6 +57,9 @@ void write_credential(const std::filesystem::path& path, const std::string& cred
 void require_generated_certificate(const std::filesystem::path& directory,
                                    const ClusterConfig& config);
 
+// Completes a write_new_certificate that has replaced only `http.key`. Throws StorageError.
+void install_staged_certificate(const std::filesystem::path& directory);
+
 // Replaces `http.crt` and `http.key` by a self-signed pair for the nodes that use HTTPS, if there
 // are any. Throws StorageError.
 void write_new_certificate(const std::filesystem::path& directory,

@@ -1,9 +1,12 @@
 """A withdrawn credential stops working, or the command fails."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
+import tomllib
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from service_case import ServiceCase
@@ -91,6 +94,16 @@ class LocalRevocationTest(RevocationCase):
         self.run_cluster("bootstrap")
         self.assertEqual(self.run_neroli("import", *options).stderr, "Imported 0 jobs.\n")
         wait_until(lambda: self.count_refusing_nodes(token) == 3, "every node refuses the token")
+
+    def test_records_include_revocations_only_on_request(self):
+        self.add_token("alice")
+        self.run_cluster("revoke-token", "alice")
+        address = tomllib.loads(self.read_file("cluster.toml"))["nodes"][0]["http_address"]
+        headers = {"Authorization": f"Bearer {self.read_file('token').strip()}"}
+        for query, expected_count in (("", 0), ("?include=revocations", 1)):
+            request = urllib.request.Request(f"http://{address}/v1/records{query}", headers=headers)
+            with urllib.request.urlopen(request) as response:
+                self.assertEqual(len(json.load(response)["records"]), expected_count)
 
     def test_reload_refuses_a_malformed_secret(self):
         self.write_file("main/secret", "short")
@@ -198,8 +211,10 @@ class OwnCertificateTest(RevocationCase):
             "$0" cluster rotate certificate --dir main
             cp main/http.crt old.crt
             "$0" cluster rotate certificate --dir main
-            mv main/http.crt main/http.crt.staged && mv old.crt main/http.crt
+            mv main/http.crt main/http.crt.staged && cp old.crt main/http.crt
             "$0" cluster rotate certificate --dir main
+            cp main/http.crt main/http.crt.staged && cp old.crt main/http.crt
+            "$0" cluster rotate token certificate --dir main
             trap '"$0" cluster down --dir main' EXIT
             "$0" cluster up --dir main --threads 1 --memory 256MiB
         """

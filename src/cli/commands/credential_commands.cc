@@ -115,6 +115,7 @@ ExitStatus run_cluster_rotate(const Options& options) {
     if (!exists(config.http_ca_file)) write_new_certificate(cluster.directory, config.nodes);
   }
   require_reloadable_nodes(cluster);
+  install_staged_certificate(cluster.directory);
   if (credentials.contains("token")) rotate_main_token(cluster);
   if (credentials.contains("secret")) write_credential(config.secret_file, generate_credential());
   if (credentials.contains("certificate")) write_new_certificate(cluster.directory, config.nodes);
