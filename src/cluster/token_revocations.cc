@@ -29,8 +29,11 @@ void TokenRevocations::adopt_revocations(const std::vector<std::string>& token_d
 void TokenRevocations::store_adopted_revocations() {
   std::vector<std::string> missing_digests;
   std::ranges::copy_if(
-      revoked_digests_, std::back_inserter(missing_digests),
-      [this](const std::string& digest) { return !has_stored_revocation(digest); });
+      revoked_digests_, std::back_inserter(missing_digests), [this](const std::string& digest) {
+        // Release 0.5.0 stored a revocation as a claim record, which no export includes.
+        return context_.replica.get_stored_version(compute_revocation_record_id(digest)).state !=
+               RecordState::kDeleted;
+      });
   if (missing_digests.empty()) return;
   const auto schedule_retry = [this] {
     retry_timer_ = context_.environment.clock->start_timer(kRevocationRetryDelay,

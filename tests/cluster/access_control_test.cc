@@ -129,6 +129,20 @@ TEST(TokenRevocationTest, NodeThatHasMissedItServesTheTokenOnlyDuringItsLease) {
   EXPECT_TRUE(get_value(read_token_revocation(cluster, 2)));
 }
 
+TEST(TokenRevocationTest, AdoptedRevocationOfAnEarlierReleaseIsExported) {
+  TestCluster cluster(1);
+  cluster.simulator.crash_node(0);
+  cluster.get_store(0).write_records(
+      {*create_claim_record(compute_revocation_record_id("digest"), /*term=*/1)});
+  cluster.simulator.start_node(0);
+  cluster.wait_until_healthy();
+  ASSERT_TRUE(cluster.get_service(0).is_token_revoked("digest"));
+  cluster.get_service(0).adopt_revocations({"digest"});
+  cluster.simulator.run_for(1s);
+  const auto page = cluster.call_service<RecordPage>(0, &JobService::export_records, "", SIZE_MAX);
+  EXPECT_EQ(get_value(page).records.size(), 1);
+}
+
 TEST(TokenRevocationTest, AdoptedRevocationSurvivesTheLossOfEveryDiskInTurnAndIsNoJob) {
   TestCluster cluster(3);
   cluster.simulator.get_network().partition_nodes({0});
