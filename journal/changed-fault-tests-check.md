@@ -105,3 +105,5 @@ A fourth model, which wrote none of these, read each commit's changes, and ran t
 
 **Promises.** The guarantees now state that a node exceeds `--memory` if it starts with too many jobs, or drives a solution beyond the stated length. Corrected: that has a row again, but no test. A half-closed connection ends its `wait`, and
 a stalled transfer that blocks others ends after 5 s. "Rarely 40 s" for partial cuts is the text of 0.5.0.
+
+A later change makes `request_isolation_test.py` wait until its paused nodes have stopped. By the reading of a model that did not write it, its assertions and limits are unchanged.

@@ -48,3 +48,29 @@ Among over 40 members, the units now exist before that lookahead. Narrower searc
 Each fails without its change: `WideCheckpointTest.FirstFailureCausesNoExpensiveCheckpoint`, `MemberTableTest.FirstLookaheadOfAWideSearchReportsItsUnits`, and the `SnapshotScheduleTest` cases
 `WideSearchDoesNotTakeTheSizeOfItsSnapshotsFromAReplay` and `ExpensiveCheckpointOfAWideSearchNeedsASecondFailure`. The simulator charges nothing for bytes, so it cannot show the gain.
 By calculation, the checkpoints' removal saves 9 s, and the complete report up to 14 s.
+
+## The second run
+
+Commit d1a0da19, one run of each job. Every finished result was exact.
+
+| job | fault | seconds | recoveries |
+| --- | --- | --: | --: |
+| The deep tray | 49 machines were cut off for about 25 s, from just before its start. | 28 | 0 |
+| The deep tray, 84 s after the partition had healed | none | 24 | **0** |
+| `stairwell-piece`, directly after it | none | 113 | **0** |
+| `stairwell-piece` | Nine adjacent machines stopped for good at depth 52, and the tenth 33 s later. | **205** | 2 |
+| `stairwell-piece` | Eight paused for 45 s at depth 52, the ninth 32 s later, and the tenth after 56 s. | **cancelled after 202, at depth 56** | 3 |
+
+Question 3 is answered, although the partition ended no attempt. **Questions 1 and 2 are not: the script staggered the faults by mistake.** Each machine stopped itself once its own log showed depth 51,
+and one that the search had omitted for its steal time saw that only after a recovery had taken it in. In the first run, only nine machines paused.
+
+The first burst alone cost about 30 s in both jobs: 3 to 4 s of detection, 1 to 3 s of invitation, a replay of 17 to 19 s, and a depth of 8 to 9 s instead of 4.
+With the first run's 34 s over this undisturbed time, that suggests about 1.3 times. It is an estimate.
+
+The mistake showed a harder case, which is **open**: a second failure soon after the first.
+
+| after the second failure | cost |
+| --- | --- |
+| The next depth, and depth 55, took 13 to 22 s instead of 4, with median busy times of 7 s. A second failure makes checkpoints due, so we infer that each carried one. | about 30 s |
+| The recovery omitted 4 or 5 machines for their steal time instead of 44 to 48, probably because an idle machine shows none. The search later retired 46. | Depths of 6 to 8 s instead of 2 to 3 |
+| Detection, the lost part of the depth, and a replay of 3 to 7 s | about 15 s |
