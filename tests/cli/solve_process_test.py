@@ -16,7 +16,8 @@ class SolveProcessTest(CommandTest):
 
     def test_solution_trace_counts_toward_max_seconds(self):
         # The search is short. The trace must cross a corridor beside an independent 15-puzzle.
-        width = 21
+        # With `carry`, it cannot prune that puzzle's moves.
+        width = 23
         start = [["#"] * (width - 9) + ["."] * 9] * 2 + [
             ["#"] * (width - 1) + ["."],
             [".", *(f"c{index}" for index in range(width - 3)), "D", "D"],
@@ -29,9 +30,9 @@ class SolveProcessTest(CommandTest):
         goal = [["."] * width for _ in start]
         goal[0][width - 9] = "P"
         boards = {"start": list(map(" ".join, start)), "goal": list(map(" ".join, goal))}
-        text = json.dumps({"distinct": True, "metric": "piece", **boards})
+        text = json.dumps({"distinct": True, "metric": "piece", "carry": True, **boards})
         puzzle = self.write_file("corridor.json", text)
-        options = ("--solution-only", "--max-seconds", 2, "--threads", 1, "--memory", "1GiB")
+        options = ("--solution-only", "--max-seconds", 3, "--threads", 1, "--memory", "1GiB")
         process = self.run_neroli("solve", puzzle, *options, expected_status=1)
         self.assertIn("max_seconds", process.stderr)
 
