@@ -108,7 +108,9 @@ a stalled transfer that blocks others ends after 5 s. "Rarely 40 s" for partial 
 
 A later change makes `request_isolation_test.py` wait until its paused nodes have stopped. By the reading of a model that did not write it, its assertions and limits are unchanged.
 
+These two changes followed a failed run of CI. The reasons are their author's, and another model read them.
+
 | test | change | reason |
 | --- | --- | --- |
-| `faults_large_wipe-in-turn_auto` | **Looser:** the expected failure also accepts more than 100% of repeated work. | The [open bug](bugs/wipes-every-two-seconds.md) repeated 130% in one run of CI, between depths 114 and 120. In three runs each on busy cores, the program repeated 34 to 63%, and 45 to 53% before the fixes of recovery. |
-| `test_solution_trace_counts_toward_max_seconds` | `carry`, a longer corridor, and 3 s instead of 2. | The pruned trace ended within the limit. The search now takes about 2 s, and the job 8.5 s without a limit. |
+| `faults_large_wipe-in-turn_auto` | **Looser:** the expected failure also accepts 100 to 200% of repeated work. The reader had found no upper bound, and holds that even this loosens a limit that should stay until the bug is fixed. | The [open bug](bugs/wipes-every-two-seconds.md) repeated 130% in one run of CI, between depths 114 and 120. In three runs each on busy cores, the program repeated 34 to 63%, and 45 to 53% before the fixes of recovery. |
+| `test_solution_trace_counts_toward_max_seconds` | `carry`, a longer corridor, and 3 s instead of 2. | The pruned trace ended within the limit. The search now takes about 2 s, and the job 8.5 s without a limit. **Not as strict** on a machine 1.5 times slower, where the search alone exceeds the limit. |

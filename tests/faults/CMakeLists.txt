@@ -141,6 +141,6 @@ set_tests_properties(faults_large_wipe-periodically_positions
 add_large_scenario(kill-in-turn sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
 # Expected failure on slow cores: a wipe comes before the copies of the last one are replaced.
 add_large_scenario(wipe-in-turn sliding-step-2g auto --nodes 3 --memory 1024 --small 0
-                   --known-violation "were expanded again|starting at depth 0")
+                   --known-violation "(^| )1[0-9][0-9][.][0-9]% of the positions|starting at depth 0")
 set_tests_properties(faults_large_kill-in-turn_auto faults_large_wipe-in-turn_auto
                      PROPERTIES LABELS ci_wipes COST 300)
