@@ -47,7 +47,8 @@ void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion,
 }
 
 void EntryWriter::abandon_entry() {
-  if (is_finishing_) return;
+  // A second batch would use the file that the first has released.
+  if (std::exchange(is_finishing_, true)) return;
   is_abandoned_ = true;
   batch_.clear();
   submit_batch([] {}, [this] { entry_.content = {}; });
